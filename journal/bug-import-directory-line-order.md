@@ -6,5 +6,6 @@
   both.
 - **Cause:** From reading the code: `Importer::ResolveDirectory` publishes the FID to concurrent batches before
   `ImportBatch` has applied the directory line's `SetAttributes`.
-- **Fix:** no fix was tried.
-- **Test:** `test_implicit_directory_inherits_from_an_earlier_directory_line`, which is expected to fail.
+- **Fix:** A batch prepares its directory only after the earlier batches that set a directory on its path, and a directory line
+  waits for the earlier batches at or below it. Unrelated directories and all files stay concurrent.
+- **Test:** `test_implicit_directory_inherits_from_an_earlier_directory_line`.

@@ -6,5 +6,6 @@
   file. `firn fsck` reports nothing.
 - **Cause:** From reading the code: The importer requires only two different nodes, and `NeedsOwnCopies` considers only
   the number of locations and the checksum.
-- **Fix:** no fix was tried.
-- **Test:** `test_imported_file_is_released_with_copies_in_two_domains`, which is expected to fail.
+- **Fix:** The importer sets `shares_domain` if the cluster has another domain, and the first restore then queues an archive, as for
+  one location. Refusing such a line would cost the file its second copy. Such a stub is stored as a full inode.
+- **Test:** `test_imported_file_is_released_with_copies_in_two_domains`.

@@ -8,10 +8,9 @@ from support.manifest import format_manifest, run_import, write_volumes
 
 GROUP_ID = 567
 PROJECT_COUNT = 8
-CONCURRENT_BATCHES_BUG = pytest.mark.xfail(strict=False, reason="later batches do not wait for a directory line")
 
 
-@pytest.mark.parametrize("job_count", [1, pytest.param(16, marks=CONCURRENT_BATCHES_BUG)])
+@pytest.mark.parametrize("job_count", [1, 16])
 def test_implicit_directory_inherits_from_an_earlier_directory_line(cluster, job_count):
     paths = [f"project{index}/run" for index in range(PROJECT_COUNT)]
     rows = []

@@ -2,8 +2,6 @@
 
 import json
 
-import pytest
-
 from support.manifest import format_manifest, run_import, write_volumes
 from support.recovery import run_operator_command
 from support.waiting import wait_until
@@ -14,7 +12,6 @@ def list_node_states(cluster):
     return [node["state"] for node in nodes if node["role"] == "archive"]
 
 
-@pytest.mark.xfail(strict=False, reason="neither the import nor the release checks the domains of two imported copies")
 def test_imported_file_is_released_with_copies_in_two_domains(cluster):
     for _ in range(2):
         cluster.run_firn("cluster", "add", "--dir", cluster.directory, "archive", "--domain", "rack")

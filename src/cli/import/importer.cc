@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include <absl/cleanup/cleanup.h>
+
 #include "archive/imported_volume.h"
 #include "cli/output.h"
 #include "cluster/meta_methods.h"
@@ -32,6 +34,21 @@ Task<> ReadAhead(ManifestReader& reader, Future<Batches> batches) {
 
 // The copies on synthetic volumes need no catalog entry.
 bool IsStoredCopy(const pb::ArchiveLocation& location) { return !IsSyntheticVolume(location.volume()); }
+
+// Whether both copies are in one failure domain, although an archive could put one into another.
+bool SharesDomain(const pb::ClusterMap& map, const pb::Import::File& file) {
+  if (file.locations_size() < 2) return false;
+  const std::vector<NodeId> first_node = {file.locations(0).node()};
+  const auto is_elsewhere = [&](NodeId node) {
+    return node != first_node[0] && CountDomainConflicts(map, node, first_node) == 0;
+  };
+  return !is_elsewhere(file.locations(1).node()) && std::ranges::any_of(map.archive_nodes(), is_elsewhere);
+}
+
+// Whether `batch` sets the attributes of the directory of `other`, or of one of its ancestors.
+bool ChangesPathOf(const ManifestBatch& batch, const ManifestBatch& other) {
+  return batch.owner && (batch.directory.empty() || (other.directory + '/').starts_with(batch.directory + '/'));
+}
 
 pb::ArchiveObject MakeObject(Fid fid, const pb::Import::File& file) {
   pb::ArchiveObject object;
@@ -159,7 +176,7 @@ Task<> Importer::RunBatch(const ManifestReader& reader, ManifestBatch batch) {
 }
 
 Task<Status> Importer::ImportBatch(const ManifestReader& reader, ManifestBatch& batch) {
-  const Result<Fid> parent = co_await ResolveDirectory(batch.directory);
+  const Result<Fid> parent = co_await PrepareDirectory(batch);
   if (parent.code() == pb::NOT_DIRECTORY) {
     if (batch.owner) ReportConflict(reader, batch.first_line_number, parent.status().message());
     for (const uint64_t line_number : batch.line_numbers)
@@ -167,13 +184,10 @@ Task<Status> Importer::ImportBatch(const ManifestReader& reader, ManifestBatch& 
     co_return Status();
   }
   FIRN_CO_RETURN_IF_ERROR(parent);
-  if (batch.owner) {
-    batch.owner->set_fid(*parent);
-    batch.owner->set_ignores_quotas(true);
-    FIRN_CO_RETURN_IF_ERROR(co_await client_.SetAttributes(caller_, *batch.owner));
-  }
   if (batch.request.files().empty()) co_return Status();
   batch.request.set_parent(*parent);
+  for (pb::Import::File& file : *batch.request.mutable_files())
+    file.set_shares_domain(SharesDomain(maps_.GetMap(), file));
   const Result<std::vector<pb::ItemResult>> items = co_await client_.ImportFiles(caller_, batch.request);
   FIRN_CO_RETURN_IF_ERROR(items);
 
@@ -229,6 +243,25 @@ Task<Status> Importer::RegisterCopies(std::vector<pb::ArchiveObject> objects) {
     FIRN_CO_RETURN_IF_ERROR(co_await archive_->ConfirmCopies(node, std::move(node_objects), kImportTimeout));
   }
   co_return Status();
+}
+
+// A new directory inherits from its parent, so a directory's line keeps its order with the lines at and below it.
+Task<Result<Fid>> Importer::PrepareDirectory(ManifestBatch& batch) {
+  const auto position = preparing_batches_.insert(preparing_batches_.end(), &batch);
+  const absl::Cleanup finish = [&] {
+    preparing_batches_.erase(position);
+    directory_prepared_.NotifyAll();
+  };
+  const auto conflicts = [&](const ManifestBatch* other) {
+    return ChangesPathOf(*other, batch) || ChangesPathOf(batch, *other);
+  };
+  while (std::any_of(preparing_batches_.begin(), position, conflicts)) co_await directory_prepared_.Wait();
+  const Result<Fid> directory = co_await ResolveDirectory(batch.directory);
+  if (!directory.ok() || !batch.owner) co_return directory;
+  batch.owner->set_fid(*directory);
+  batch.owner->set_ignores_quotas(true);
+  FIRN_CO_RETURN_IF_ERROR(co_await client_.SetAttributes(caller_, *batch.owner));
+  co_return directory;
 }
 
 Task<Result<Fid>> Importer::ResolveDirectory(std::string path) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <list>
 #include <map>
 #include <memory>
 #include <set>
@@ -49,6 +50,7 @@ class Importer {
   Task<Status> EraseUnreferencedObjects(std::vector<pb::ArchiveObject>& objects);
   void ReportConflict(const ManifestReader& reader, uint64_t line_number, std::string_view problem);
   Task<Status> RegisterCopies(std::vector<pb::ArchiveObject> objects);
+  Task<Result<Fid>> PrepareDirectory(ManifestBatch& batch);
   Task<Result<Fid>> ResolveDirectory(std::string path);
   Task<Result<Fid>> CreateDirectory(const std::string& path);
 
@@ -60,6 +62,8 @@ class Importer {
   std::unique_ptr<ArchiveClient> archive_;
   std::map<uint64_t, uint64_t> volume_sizes_;
   std::map<std::string, std::shared_ptr<Directory>> directories_;
+  std::list<const ManifestBatch*> preparing_batches_;  // Those in PrepareDirectory, in the order of their lines.
+  Notifier directory_prepared_;
   ImportProgress progress_;
   std::set<uint64_t> unfinished_lines_;  // The first of each batch that is in flight or has failed.
   Status failure_;

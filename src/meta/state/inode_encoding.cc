@@ -192,7 +192,11 @@ std::string EncodeImportedStub(const pb::Import::File& file, Fid parent, int64_t
   fields[kMode] = S_IFREG | file.mode();
   fields[kLinkCount] = 1;
   fields[kCtime] = ctime;
-  return EncodeStub(fields, {.parent = parent, .project = project}, file, file);
+  std::string stub = EncodeStub(fields, {.parent = parent, .project = project}, file, file);
+  if (!file.shares_domain()) return stub;
+  pb::Inode inode = DecodeStub(stub);
+  inode.mutable_hsm()->mutable_object()->set_shares_domain(true);
+  return inode.SerializeAsString();
 }
 
 }  // namespace firn::meta
