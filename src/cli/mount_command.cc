@@ -32,6 +32,7 @@ struct MountArguments {
   std::string mount_point;
   bool cache_file_names = false;
   bool refuses_restores = false;
+  bool keeps_access_times = false;
   ClientOptions client;
   MonitoringOptions monitoring;
   int ready_descriptor = -1;
@@ -63,6 +64,7 @@ ExitStatus RunMountCommand(const MountArguments& arguments) {
   client.name = name;
   client.scope = GetMountScope();
   client.connect_eagerly = true;
+  client.updates_access_times = !arguments.keeps_access_times;
   return ReportStatus(RunMount({.config = *config,
                                 .credentials = credentials,
                                 .mount_point = mount_point,
@@ -89,6 +91,7 @@ void AddMountCommand(CLI::App& app, ExitStatus& exit_status) {
                    "Faster repeated stat; an unlink or rename on another mount may wait up to 1 s");
   command.add_flag("--no-restore-on-read", arguments->refuses_restores,
                    "Reading released data fails with ENOMEDIUM and starts no restore");
+  command.add_flag("--noatime", arguments->keeps_access_times, "Reads on this mount update no atime");
   AddMonitoringOptions(command, arguments->monitoring);
   AddReadyOption(command, arguments->ready_descriptor);
   command.footer(R"(Runs in the foreground until it is unmounted or receives SIGTERM or SIGINT.

@@ -63,6 +63,9 @@ struct ClientOptions {
   // once. That saves a tree walk about 10 ms. Off, because each session costs a log entry and a poll a second. Turn it
   // on for a client that uses the whole tree, as a mount does; see journal/ordinary-programs.md.
   bool connect_eagerly = false;
+  // Reads update the atime by the rule of `relatime`. Off, because a tool's reads are no use of a file; a mount sets
+  // it.
+  bool updates_access_times = false;
   CacheObserver* observer = nullptr;  // Must outlive the client.
   ChunkClient* chunks = nullptr;      // Replaces the default one. Must outlive the client.
 };

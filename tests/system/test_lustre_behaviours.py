@@ -14,7 +14,16 @@ import time
 import pytest
 
 from support.errors import raises_errno
-from support.files import KIB, MIB, append_bytes, assert_same_bytes, assert_tree_content, create_tree, write_file
+from support.files import (
+    KIB,
+    MIB,
+    append_bytes,
+    assert_same_bytes,
+    assert_tree_content,
+    create_tree,
+    read_without_atime,
+    write_file,
+)
 from support.users import OTHER_USER, OWNER
 from support.waiting import call_within, map_in_parallel, start_call, wait_until
 
@@ -137,7 +146,7 @@ def test_root_handles_a_file_in_a_read_only_directory_without_changing_its_times
     path.parent.chmod(0o555)
     before = path.stat()
     shared_cluster.archive_and_release(path)
-    assert_same_bytes(OWNER.call(path.read_bytes), content)
+    assert_same_bytes(OWNER.call(read_without_atime, path), content)
     for field in ("st_atime_ns", "st_mtime_ns", "st_ctime_ns", "st_mode", "st_uid"):
         assert getattr(path.stat(), field) == getattr(before, field), field
 

@@ -173,6 +173,20 @@ def test_mount_helper_remounts_read_only_and_back(shared_cluster, tmp_path):
 
 
 @requires_root
+@pytest.mark.parametrize(("options", "other_mode"), [("relatime,nodiratime,async", "noatime"), ("noatime", "relatime")])
+def test_mount_helper_sets_the_atime_mode(shared_cluster, tmp_path, options, other_mode):
+    path = tmp_path / "mount point/accessed"
+    with run_mount_helper(shared_cluster, tmp_path, options) as result:
+        assert (result.returncode, result.stderr) == (0, "")
+        remounts = [subprocess.run([*result.args[:-1], f"remount,{mode}"]) for mode in ("rw", other_mode)]
+        assert [remount.returncode for remount in remounts] == [0, 32]
+        path.write_text("content")
+        os.utime(path, (0, 0))
+        path.read_text()
+        assert (path.stat().st_atime == 0) == bool(os.statvfs(path).f_flag & os.ST_NOATIME) == (options == "noatime")
+
+
+@requires_root
 def test_mount_with_metrics_can_be_mounted_again_right_after_umount(shared_cluster, tmp_path):
     with run_mount_helper(shared_cluster, tmp_path, f"metrics_address={find_free_address()}") as result:
         for _ in range(3):

@@ -10,7 +10,7 @@ import time
 import pytest
 
 from conftest import manage_cluster
-from support.files import KIB, MIB, append_bytes, assert_same_bytes, create_tree, write_file
+from support.files import KIB, MIB, append_bytes, assert_same_bytes, create_tree, read_without_atime, write_file
 from support.users import GROUP_MEMBER, OTHER_USER, OWNER
 from support.waiting import map_in_parallel, wait_until
 from test_backup import create_backup, destroy_metadata, restore_backup
@@ -46,7 +46,7 @@ def describe_tree(root):
     for path in [root, *root.rglob("*")]:
         status = path.lstat()
         xattrs = {} if path.is_symlink() else {name: os.getxattr(path, name) for name in os.listxattr(path)}
-        content = os.readlink(path) if path.is_symlink() else path.read_bytes() if path.is_file() else None
+        content = os.readlink(path) if path.is_symlink() else read_without_atime(path) if path.is_file() else None
         owner = (status.st_uid, status.st_gid, status.st_mode, status.st_nlink)
         description[str(path.relative_to(root))] = (owner, status.st_mtime_ns, status.st_atime_ns, xattrs, content)
     return description

@@ -42,7 +42,9 @@ bool MayNeedCapability(const Caller& caller, const pb::Attributes& attributes, u
 }  // namespace
 
 Task<Result<OpenedFile>> FileHandlers::OpenExisting(const Caller& caller, Fid fid, int flags) {
-  Result<OpenedFile> file = co_await client_.Open(caller, fid, GetAccessBits(flags));
+  // The kernel serves reads, mappings and execve(2) from cached pages without a request, so the open counts as a read.
+  const bool records_access = (flags & O_ACCMODE) != O_WRONLY && (flags & O_NOATIME) == 0;
+  Result<OpenedFile> file = co_await client_.Open(caller, fid, GetAccessBits(flags), records_access);
   if (!file.ok() || (flags & O_TRUNC) == 0) co_return file;
   pb::SetAttributes change;
   change.set_fid(fid);

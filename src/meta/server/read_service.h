@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "meta/server/access_recorder.h"
 #include "meta/server/leader_core.h"
 #include "meta/server/tiering_service.h"
 #include "meta/state/lease_keys.h"
@@ -77,6 +78,7 @@ class ReadService {
 
   LeaderCore& core_;
   TieringService& tiering_;
+  AccessRecorder accesses_{core_};
 };
 
 }  // namespace firn::meta

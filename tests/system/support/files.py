@@ -1,11 +1,17 @@
 """Reproducible file contents and trees."""
 
+import os
 import random
 
 from support.waiting import map_in_parallel
 
 KIB = 1024
 MIB = 1024 * KIB
+
+
+def read_without_atime(path):
+    with open(os.open(path, os.O_RDONLY | os.O_NOATIME), "rb") as file:
+        return file.read()
 
 
 def make_content(seed, size):
