@@ -1,4 +1,4 @@
-# The holes of a released file count in `st_blocks` (open)
+# The holes of a released file count in `st_blocks`
 
 **Found by** a model's independent test of the core: 20 blocks became 2,097,152.
 
@@ -7,4 +7,7 @@
 **Failed attempt.** Limiting that length to the copy's data in `hole_bytes` gave the right count. But the stored inode derives `resident_bytes` from that field, so fsck, the check
 of layouts and many simulator seeds failed. A fix needs a field of its own.
 
-**Test.** `test_release_keeps_the_block_count`, an expected failure.
+**Fix.** `Attributes.released_hole_bytes` follows from the archive object's `data_size` and is not stored, so it is right for earlier files too. After a truncation it
+is a lower bound. A released file keeps one block.
+
+**Test.** `test_release_keeps_the_block_count`

@@ -46,7 +46,10 @@ constexpr auto kVerbCommands = std::to_array<VerbCommand>({
      "Returns once the requests are durable. Skips resident files. A file that is deleted meanwhile is no failure.",
      "resident or queued", "resident"},
     {pb::HSM_CANCEL, "cancel", "Cancel queued and running requests",
-     "Waiting readers fail with ECANCELED. A later read starts a new restore.", "without a request now", nullptr},
+     "Needs write access, except for a restore that only the caller has requested. Waiting readers fail with "
+     "ECANCELED. "
+     "A later read starts a new restore.",
+     "without a request now", nullptr},
     {pb::HSM_UNPIN, "unpin", "Remove the pins of `firn hsm restore --pin`",
      "Removes the caller's own pins; root removes those of all users. Queued restores go on.", "unpinned", nullptr},
 });
@@ -171,7 +174,8 @@ void AddFlagCommands(CLI::App& hsm, const std::shared_ptr<HsmArguments>& argumen
     command.add_flag_callback(
         "--norelease", [arguments] { arguments->flags |= pb::HSM_NO_RELEASE; }, "The flag that refuses releases");
     command.footer(
-        "New files and directories inherit the flags of their directory. -r also changes the existing ones.");
+        "New files and directories inherit the flags of their directory. -r also changes the existing ones.\n"
+        "Unless root has set the flag, such a file counts toward its owner's limit on pins.");
     command.callback([arguments, is_set, &exit_status] { exit_status = RunFlagChange(*arguments, is_set); });
   }
   CLI::App& flags = *hsm.add_subcommand("flags", "Show the flags of files and directories");
@@ -190,9 +194,11 @@ ExitStatus RunVerb(const VerbCommand& verb, const HsmArguments& arguments) {
   Result<std::vector<std::string>> paths = CollectPaths(arguments.paths);
   if (!paths.ok()) return ReportUsageError(paths.status());
   if (arguments.is_dry_run) {
-    return RunRestoreDryRun(*std::move(paths), {.is_recursive = arguments.paths.is_recursive,
-                                                .follows_symlinks = arguments.follows_symlinks,
-                                                .is_json = arguments.is_json});
+    return RunRestoreDryRun(*std::move(paths),
+                            {.is_recursive = arguments.paths.is_recursive,
+                             .follows_symlinks = arguments.follows_symlinks,
+                             .is_json = arguments.is_json,
+                             .pin_duration_ms = static_cast<uint64_t>(ToMilliseconds(*pin_duration))});
   }
   pb::FileJobOptions options;
   options.set_hsm(verb.verb);

@@ -44,7 +44,7 @@ std::string DescribeError(const Status& status) {
     case pb::BUSY:
       return "Device or resource busy: the file is open or has a request in progress";
     case pb::PIN_LIMIT_EXCEEDED:
-      return "The pin exceeds the limit for one user or for all; see `firn status` and `firn hsm unpin`";
+      return "The pin or flag exceeds the limit for one user or for all; see `firn status` and `firn hsm unpin`";
     case pb::CORRUPTED:
       return "Checksum mismatch";
     default:

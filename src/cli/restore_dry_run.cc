@@ -85,6 +85,7 @@ ExitStatus RunRestoreDryRun(std::vector<std::string> paths, const DryRunOptions&
   };
   pb::FileJobOptions job_options;
   job_options.mutable_restore_dry_run();
+  job_options.mutable_hsm_parameters()->set_pin_duration_ms(options.pin_duration_ms);
   job_options.set_is_recursive(options.is_recursive);
   FileCommand command(job_options, std::move(paths), add_file);
   if (options.follows_symlinks) command.FollowSymlinks();

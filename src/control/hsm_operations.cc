@@ -7,6 +7,7 @@
 #include "cluster/shard_router.h"
 #include "common/permissions.h"
 #include "control/file_operation.h"
+#include "control/pin_budget.h"
 #include "io/task_scope.h"
 
 namespace firn {
@@ -16,6 +17,11 @@ namespace {
 constexpr size_t kMaxUnfinishedActionCount = 1 << 20;
 // The oldest actions are watched, and the rest wait in a queue. This bounds the load of the polls on the shards.
 constexpr size_t kMaxWatchedActionCount = 8192;
+
+std::string DescribeRefusingFlag(pb::HsmVerb verb) {
+  if (verb == pb::HSM_CHANGE_FLAGS) return "Only root may clear a flag that root has set";
+  return fmt::format("The file has the flag {}", verb == pb::HSM_ARCHIVE ? "noarchive" : "norelease");
+}
 
 // An operation on regular files, and on directories if the job includes those.
 class RegularFileOperation : public FileOperation {
@@ -77,6 +83,13 @@ class StateOperation : public RegularFileOperation {
     Result<pb::GetHsmStatusResponse> response =
         co_await context.client.GetRouter().Call(shard, methods::kGetHsmStatus, request, GetNow() + kRequestTimeout);
     if (response.ok() && response->files_size() != request.fids_size()) response = pb::IO_ERROR;
+    const bool has_pins = is_dry_run && context.options.hsm_parameters().pin_duration_ms() != 0;
+    if (has_pins && !pins_) {
+      Result<PinBudget> budget =
+          co_await PinBudget::Fetch(context.client.GetRouter(), context.caller.GetLoadedCredentials());
+      if (!budget.ok()) response = budget.status();
+      if (budget.ok() && !pins_) pins_ = *std::move(budget);
+    }
     for (int index = 0; index < request.fids_size(); ++index) {
       WalkEntry& file = files[index];
       if (!response.ok()) {
@@ -87,6 +100,10 @@ class StateOperation : public RegularFileOperation {
         context.output.AddError(file.path, pb::ACCESS_DENIED);
         continue;
       }
+      if (has_pins && !pins_->AddPin(file.entry.attributes, response->files(index))) {
+        context.output.AddError(file.path, pb::PIN_LIMIT_EXCEEDED);
+        continue;
+      }
       pb::FileEvent event;
       *event.mutable_state() = std::move(file.entry.attributes);
       *event.mutable_hsm_status() = std::move(*response->mutable_files(index));
@@ -95,6 +112,8 @@ class StateOperation : public RegularFileOperation {
       context.output.AddDoneCount(1);
     }
   }
+
+  std::optional<PinBudget> pins_;
 };
 
 class HsmOperation : public RegularFileOperation {
@@ -152,12 +171,16 @@ class HsmOperation : public RegularFileOperation {
 
   void FinishFile(const TargetPath& path, const Status& outcome) {
     JobOutput& output = GetContext().output;
+    const pb::HsmVerb verb = GetContext().options.hsm();
     if (HasVanished(outcome.code())) {
       output.GetProgress().set_cancelled_count(output.GetProgress().cancelled_count() + 1);
     } else if (outcome.code() == pb::NOT_PERMITTED) {
-      const bool is_archive = GetContext().options.hsm() == pb::HSM_ARCHIVE;
+      output.AddError(path, outcome.code(), DescribeRefusingFlag(verb));
+      return;
+    } else if (outcome.code() == pb::UNAVAILABLE && verb == pb::HSM_RELEASE) {
       output.AddError(path, outcome.code(),
-                      fmt::format("The file has the flag {}", is_archive ? "noarchive" : "norelease"));
+                      "Resource temporarily unavailable: an archive copy cannot be confirmed or is being rebuilt, or "
+                      "the shard or a mount that may have the file open does not answer; see `firn status`");
       return;
     } else if (!outcome.ok()) {
       output.AddError(path, outcome.code(), outcome.message());

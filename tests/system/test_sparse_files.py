@@ -128,7 +128,7 @@ def test_stub_has_no_holes(shared_cluster, directory):
     path.write_bytes(b"content")
     os.truncate(path, MIB)
     shared_cluster.archive_and_release(path)
-    assert path.stat().st_blocks == MIB // BLOCK_SIZE
+    assert path.stat().st_blocks == 1
     assert list_data_ranges(path) == [(0, MIB)]
     os.truncate(path, 2 * MIB)
     assert list_data_ranges(path) == [(0, MIB)]

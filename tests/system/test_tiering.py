@@ -135,10 +135,13 @@ def test_writer_waits_for_space_that_archives_are_freeing(cluster):
     assert cluster.get_status()["fast_tier"]["resident_bytes"] <= 16 * MIB
 
 
-@pytest.mark.cluster_options(fast_tier_capacity="16MiB", shards=1)
-def test_concurrent_commits_stay_within_the_capacity(cluster, disk_faults):
-    paths = [cluster.mounts[index % 2] / f"file{index}" for index in range(12)]
+@pytest.mark.cluster_options(fast_tier_capacity="16MiB")
+@pytest.mark.parametrize("directory_count", [1, 12])
+def test_concurrent_commits_stay_within_the_capacity(cluster, disk_faults, directory_count):
+    paths = [cluster.mounts[index % 2] / f"{index % directory_count}/file{index}" for index in range(12)]
     cluster.run_firn("hsm", "set", "--noarchive", cluster.mounts[0])
+    for path in paths:
+        path.parent.mkdir(exist_ok=True)  # The directories are on several shards.
     barrier = threading.Barrier(len(paths))
 
     def write_and_sync(path):
@@ -158,6 +161,8 @@ def test_full_archive_nodes_leave_new_copies_to_added_ones(cluster, disk_faults)
     with disk_faults.inject("available", 0, *full_nodes):
         result = cluster.run_firn("hsm", "archive", "--wait", cluster.mounts[0] / "file", check=False)
         assert (result.returncode, "No space left" in result.stderr) == (1, True)
+        fid = cluster.get_state(cluster.mounts[0] / "file")["fid"]
+        assert f"the archive of FID {fid:#x} has failed" in "".join(cluster.read_logs().values())
         for _ in range(2):
             cluster.run_firn("cluster", "add", "--dir", cluster.directory, "archive")
         cluster.archive_and_release(cluster.mounts[0] / "file")
@@ -252,6 +257,22 @@ def test_queue_and_state_show_what_each_user_may_see(shared_cluster, directory, 
         assert cluster.get_state(renamed)["status"] == "cancelled"
     reader.result(30)
     assert list_queue() == []
+
+
+def test_reader_cancels_a_restore_that_nobody_else_has_requested(shared_cluster, directory, run_firn_as):
+    directory.chmod(0o755)
+    paths = [directory / name for name in ("own", "shared", "foreign")]
+    for path in paths:
+        write_file(path, KIB)
+        path.chmod(0o644)
+    shared_cluster.archive_and_release(directory)
+    with shared_cluster.pause(*shared_cluster.list_processes("mover")):
+        assert run_firn_as(OWNER, "hsm", "restore", *paths[:2]).returncode == 0
+        assert run_firn_as(OTHER_USER, "hsm", "restore", *paths[1:]).returncode == 0
+        assert [run_firn_as(OWNER, "hsm", "cancel", path).returncode for path in paths] == [0, 1, 1]
+        assert [shared_cluster.get_state(path)["action"] for path in paths] == ["none", "restore", "restore"]
+        assert run_firn_as(OWNER, "hsm", "cancel", paths[0]).returncode == 0
+        shared_cluster.run_firn("hsm", "cancel", *paths)
 
 
 @pytest.mark.cluster_options(archive_bandwidth="1MiB")

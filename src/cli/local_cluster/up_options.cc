@@ -136,7 +136,8 @@ void UpOptions::AddTo(CLI::App& command) {
               "Time for which the policy keeps a restored file");
   AddQuantity(command, "--max-inline-file-size", &ClusterConfig::max_inline_file_size,
               "Larger files are stored on data nodes");
-  AddQuantity(command, "--min-release-size", &ClusterConfig::min_release_size, "The policy releases no smaller file");
+  AddQuantity(command, "--min-release-size", &ClusterConfig::min_release_size,
+              "The policy releases smaller files last");
   const auto add_switch = [&](std::string_view name, bool ClusterConfig::* field, const std::string& description) {
     const auto record_change = [this, field](int64_t count) {
       changes_.emplace_back([field, count](ClusterConfig& config) { config.*field = count > 0; });

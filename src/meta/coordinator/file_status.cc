@@ -37,6 +37,7 @@ pb::HsmFileStatus DescribeFile(const ShardState& state, const ActionIndex& index
   if (!inode) return status;
   const uint64_t now_ms = ToEpochMilliseconds(GetWallTime());
   status.set_flags(inode->hsm_flags());
+  status.set_pinned_size(GetPinnedSize(*inode));
   status.set_last_use_time_s(GetLastUseSeconds(*inode));
   if (includes_object && inode->released_length() != 0) *status.mutable_object() = inode->hsm().object();
   if (GetPinEnd(*inode) > now_ms) status.set_pin_end_ms(GetPinEnd(*inode));

@@ -89,6 +89,8 @@ Result<pb::SpaceDirective> SpaceAllocator::HandleReport(pb::SpaceReport report, 
   const uint64_t demand_bytes = used_bytes + uncounted_bytes_ + refused_write_bytes +
                                 (first_waiter != nullptr ? first_waiter->report.backlog().next_size() : 0);
   UpdateReclaiming(demand_bytes, now);
+  UpdateSmallFileReleases(demand_bytes);
+  if (config_.fast_tier_capacity != 0) GrantWriteLimit(shard);
   const bool is_exhausted = exhaustion_time_ && now >= *exhaustion_time_ + kExhaustionDelay;
   UpdateUnreleasableBytes(now);
   directive.set_overtaking(GetOvertaking(first_waiter));
@@ -104,6 +106,8 @@ Result<pb::SpaceDirective> SpaceAllocator::HandleReport(pb::SpaceReport report, 
   directive.set_skips_retained_files(is_retaining_ && uncounted_bytes_ > 0 &&
                                      demand_bytes - uncounted_bytes_ <= GetWatermark(config_.high_watermark_percent));
   directive.set_is_exhausted(is_exhausted);
+  directive.set_releases_small_files(releases_small_files_);
+  directive.set_write_limit(shard.write_limit);
   if (is_reclaiming_) {
     directive.set_release_cutoff_ms(GetReleaseCutoff(demand_bytes - GetWatermark(config_.low_watermark_percent)));
   }
@@ -116,6 +120,10 @@ void SpaceAllocator::DropExpiredReports(TimePoint now) {
     shard.report.clear_writer_count();
     shard.report.clear_backlog();
     shard.report.clear_refused_write_bytes();
+    shard.report.clear_write_limit();
+    shard.report.clear_pending_write_bytes();
+    shard.write_limit = 0;
+    shard.has_refused_grant = false;
     shard.report.clear_candidates();
     shard.report.clear_has_more_candidates();
     shard.report.set_is_reclaiming(true);
@@ -154,6 +162,43 @@ void SpaceAllocator::UpdateReclaiming(uint64_t demand_bytes, TimePoint now) {
   } else if (!exhaustion_time_) {
     exhaustion_time_ = now;
   }
+}
+
+// A small file frees little and costs its reader a mount, so these go only down to the high watermark.
+void SpaceAllocator::UpdateSmallFileReleases(uint64_t demand_bytes) {
+  const uint64_t excess_bytes = SubtractOrZero(demand_bytes, GetWatermark(config_.high_watermark_percent));
+  uint64_t freeable_bytes = 0;
+  bool is_known = true;
+  for (const auto& [id, shard] : shards_) {
+    is_known &= shard.report.is_reclaiming() && !shard.report.has_more_candidates();
+    freeable_bytes += shard.report.expected_freeable_bytes();
+  }
+  releases_small_files_ = excess_bytes != 0 && (releases_small_files_ || (is_known && freeable_bytes < excess_bytes));
+}
+
+// The limits of all shards add up to the capacity at most. A share in advance saves most commits a report.
+void SpaceAllocator::GrantWriteLimit(Shard& shard) const {
+  const auto get_committed_bytes = [](const Shard& each) {
+    return each.report.used_bytes() + each.report.pending_write_bytes();
+  };
+  uint64_t free_bytes = SubtractOrZero(GetCapacity(), get_committed_bytes(shard));
+  bool is_other_waiting = false;
+  for (const auto& [id, other] : shards_) {
+    if (&other == &shard) continue;
+    free_bytes = SubtractOrZero(free_bytes,
+                                std::max({get_committed_bytes(other), other.report.write_limit(), other.write_limit}));
+    is_other_waiting |= other.has_refused_grant;
+  }
+  shard.write_limit = get_committed_bytes(shard);
+  shard.has_refused_grant = false;
+  // A part of a commit would be of no use to this shard, and could keep another's commit waiting.
+  for (const uint64_t size : shard.report.waiting_write_sizes()) {
+    shard.has_refused_grant |= size > free_bytes;
+    if (size > free_bytes) continue;
+    shard.write_limit += size;
+    free_bytes -= size;
+  }
+  if (!is_other_waiting) shard.write_limit += free_bytes / (4 * uint64_t{shard_count_});
 }
 
 void SpaceAllocator::UpdateUnreleasableBytes(TimePoint now) {

@@ -14,7 +14,7 @@ namespace firn::meta::hsm {
 uint64_t GetWriteRateLimit(const ClusterConfig& config, uint64_t capacity, uint64_t used_bytes, uint32_t writer_count);
 
 // Divides the fast tier among the shards: decides when they release, up to which use time, and how much each may
-// restore. Soft state on the leader of the first shard, with one report for each shard. Does no I/O.
+// restore and write. Soft state on the leader of the first shard, with one report for each shard. Does no I/O.
 class SpaceAllocator {
  public:
   // For this long no shard must be able to free space before a restore fails. It exceeds the delay of a close.
@@ -35,6 +35,8 @@ class SpaceAllocator {
     pb::SpaceReport report;
     TimePoint report_time;
     uint64_t used_bytes_limit = 0;
+    uint64_t write_limit = 0;
+    bool has_refused_grant = false;   // A commit waits for space that other shards hold.
     uint64_t unreleasable_bytes = 0;  // From the last report that had max_freeable_bytes.
     TimePoint unreleasable_time;
   };
@@ -47,6 +49,8 @@ class SpaceAllocator {
   // The shard whose next restore goes first, or null if none waits.
   const Shard* FindFirstWaiter() const;
   void UpdateReclaiming(uint64_t demand_bytes, TimePoint now);
+  void UpdateSmallFileReleases(uint64_t demand_bytes);
+  void GrantWriteLimit(Shard& shard) const;
   void UpdateUnreleasableBytes(TimePoint now);
   // A lower bound of the space that the policy has been unable to free for kExhaustionDelay or longer.
   uint64_t GetUnreleasableBytes() const { return std::min(unreleasable_bytes_, previous_unreleasable_bytes_); }
@@ -65,6 +69,7 @@ class SpaceAllocator {
   uint32_t shard_count_ = 1;
   std::map<ShardId, Shard> shards_;
   bool is_reclaiming_ = false;
+  bool releases_small_files_ = false;
   std::optional<TimePoint> exhaustion_time_;  // Since when no shard can free space.
   bool is_archive_stalled_ = false;
   // The minima of the period that began at period_start_, and of the one before.

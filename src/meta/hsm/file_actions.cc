@@ -115,6 +115,8 @@ uint64_t FileActions::QueueRestore(uint32_t uid, bool has_blocked_reader) {
       locations.RemoveLast();
     }
   }
+  if (uid != action_.restore_uid() && state_.entry_version() >= pb::COMMAND_VERSION_FORMAT_4)
+    action_.set_has_other_requester(true);
   if (has_blocked_reader) action_.set_has_blocked_reader(true);
   return action_.restore_id();
 }
@@ -257,6 +259,7 @@ void FileActions::EndAll(ErrorCode error) {
   pb::HsmState& hsm = *inode_.mutable_hsm();
   pb::ShardCounters& counters = state_.mutable_counters();
   const int cancelled_count = error == pb::CANCELED || error == pb::STALE ? 1 : 0;
+  if (cancelled_count == 0) state_.effects().failed_actions.emplace_back(fid_, GetCurrentKind(action_), error);
   if (action_.restore_id() != 0) {
     hsm.mutable_restore_failure()->set_action_id(action_.restore_id());
     hsm.mutable_restore_failure()->set_error(error);
@@ -330,6 +333,7 @@ void FileActions::ClearRestore() {
   action_.clear_restore_id();
   action_.clear_restore_uid();
   action_.clear_has_blocked_reader();
+  action_.clear_has_other_requester();
   action_.clear_locations();
   action_.clear_unneeded_size();
   action_.clear_failure_count();

@@ -51,6 +51,24 @@ void RecordUse(ShardState& state, Fid fid) {
   state.PutInode(*inode);
 }
 
+void RecordAccess(ShardState& state, const pb::PolicyCommand::Access& access) {
+  std::optional<pb::Inode> inode = state.GetInode(access.fid());
+  if (!inode) return;
+  inode->mutable_attributes()->set_atime(access.time());
+  if (inode->resident_bytes() != 0) inode->mutable_tiering()->set_use_time_ms(ToEpochMilliseconds(state.entry_time()));
+  // The leader has notified the clients. A revocation would make readers wait for one that is silent.
+  std::vector<pb::Lease> changed_leases = std::move(state.effects().changed_leases);
+  state.PutInode(*inode);
+  state.effects().changed_leases = std::move(changed_leases);
+}
+
+void RemoveExceededPin(ShardState& state, const pb::PolicyCommand::FilePin& exceeded) {
+  std::optional<pb::Inode> inode = state.GetInode(exceeded.fid());
+  if (!inode) return;
+  RemovePins(*inode, [&](const pb::Pin& pin) { return pin.uid() == exceeded.uid(); });
+  state.PutInode(*inode);
+}
+
 void RemoveExpiredPins(ShardState& state, Fid fid) {
   std::optional<pb::Inode> inode = state.GetInode(fid);
   if (!inode) return;
@@ -83,6 +101,8 @@ void RefuseRestore(ShardState& state, const pb::ActionReference& restore, ErrorC
 
 void ApplyPolicyCommand(ShardState& state, const pb::PolicyCommand& command) {
   for (const Fid fid : command.used_fids()) RecordUse(state, fid);
+  for (const pb::PolicyCommand::Access& access : command.accesses()) RecordAccess(state, access);
+  for (const pb::PolicyCommand::FilePin& pin : command.exceeded_pins()) RemoveExceededPin(state, pin);
   for (const Fid fid : command.expired_pin_fids()) RemoveExpiredPins(state, fid);
   for (const Fid fid : command.future_fids()) CorrectTimes(state, fid);
   for (const Fid fid : command.archive_fids()) ApplyArchive(state, fid, command.cutoff_ms());

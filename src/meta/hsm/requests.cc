@@ -12,7 +12,15 @@
 namespace firn::meta::hsm {
 namespace {
 
-ErrorCode CheckRequest(const pb::MutateCommand& command, const pb::Inode& inode) {
+// A reader may cancel what nobody else has requested.
+bool IsOnlyRequester(const ShardState& state, const pb::Credentials& caller, const pb::Attributes& attributes) {
+  if (state.entry_version() < pb::COMMAND_VERSION_FORMAT_4) return false;
+  const std::optional<pb::Action> action = GetAction(state, attributes.fid());
+  if (!action) return HasAccess(caller, attributes, kReadAccess);
+  return action->archive_id() == 0 && action->restore_uid() == caller.uid() && !action->has_other_requester();
+}
+
+ErrorCode CheckRequest(const ShardState& state, const pb::MutateCommand& command, const pb::Inode& inode) {
   const pb::Attributes& attributes = inode.attributes();
   const pb::Hsm& request = command.mutation().hsm();
   const pb::Credentials& caller = command.caller();
@@ -25,7 +33,8 @@ ErrorCode CheckRequest(const pb::MutateCommand& command, const pb::Inode& inode)
   const bool is_allowed = request.verb() == pb::HSM_RESTORE
                               ? request.has_blocked_reader() || HasAccess(caller, attributes, kReadAccess)
                               : IsOwnerOrSuperuser(caller, attributes) || HasAccess(caller, attributes, kWriteAccess);
-  if (!is_allowed) return pb::ACCESS_DENIED;
+  if (!is_allowed && (request.verb() != pb::HSM_CANCEL || !IsOnlyRequester(state, caller, attributes)))
+    return pb::ACCESS_DENIED;
   const bool is_excluded = request.verb() == pb::HSM_ARCHIVE && (inode.hsm_flags() & pb::HSM_NO_ARCHIVE) != 0;
   return is_excluded && !IsArchivedAndClean(inode) ? pb::NOT_PERMITTED : pb::OK;
 }
@@ -94,10 +103,25 @@ ErrorCode RequestRelease(ShardState& state, pb::Inode& inode, const pb::MutateCo
   return error == pb::NOT_ARCHIVED && awaits_rebuild ? pb::UNAVAILABLE : error;
 }
 
-void ChangeFlags(ShardState& state, pb::Inode& inode, const pb::HsmFile& file) {
+ErrorCode ChangeFlags(ShardState& state, pb::Inode& inode, const pb::MutateCommand& command, const pb::HsmFile& file) {
   constexpr uint32_t kAllFlags = pb::HSM_NO_ARCHIVE | pb::HSM_NO_RELEASE;
-  inode.set_hsm_flags((inode.hsm_flags() | file.set_flags()) & ~file.clear_flags() & kAllFlags);
+  const uint32_t old_flags = inode.hsm_flags() & kAllFlags;
+  const uint32_t new_flags = (old_flags | file.set_flags()) & ~file.clear_flags() & kAllFlags;
+  uint32_t user_flags = FromUserFlags(inode.hsm_flags());
+  if (IsSuperuser(command.caller()) || state.entry_version() < pb::COMMAND_VERSION_FORMAT_4) {
+    user_flags &= ~file.set_flags();
+  } else {
+    if ((old_flags & ~user_flags & ~new_flags) != 0) return pb::NOT_PERMITTED;
+    const uint32_t added_flags = new_flags & ~old_flags;
+    if (added_flags != 0 && GetPinnedSize(inode) != 0 &&
+        !FitsPinLimits(state, inode, inode.attributes().uid(), command.pin_limits())) {
+      return pb::PIN_LIMIT_EXCEEDED;
+    }
+    user_flags |= added_flags;
+  }
+  inode.set_hsm_flags(new_flags | ToUserFlags(user_flags & new_flags));
   state.PutInode(inode);
+  return pb::OK;
 }
 
 void RequestCancel(ShardState& state, pb::Inode& inode) {
@@ -112,7 +136,7 @@ pb::ItemResult ApplyItem(ShardState& state, const pb::MutateCommand& command, in
   const pb::Hsm& request = command.mutation().hsm();
   std::optional<pb::Inode> inode = state.GetInode(request.files(index).fid());
   pb::ItemResult result;
-  result.set_error(inode ? CheckRequest(command, *inode) : pb::STALE);
+  result.set_error(inode ? CheckRequest(state, command, *inode) : pb::STALE);
   if (result.error() != pb::OK) return result;
   switch (request.verb()) {
     case pb::HSM_ARCHIVE:
@@ -141,7 +165,7 @@ pb::ItemResult ApplyItem(ShardState& state, const pb::MutateCommand& command, in
       RequestUnpin(state, *inode, command.caller());
       break;
     case pb::HSM_CHANGE_FLAGS:
-      ChangeFlags(state, *inode, request.files(index));
+      result.set_error(ChangeFlags(state, *inode, command, request.files(index)));
       break;
     default:
       result.set_error(pb::INVALID_ARGUMENT);

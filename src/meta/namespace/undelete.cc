@@ -9,6 +9,7 @@
 #include "meta/hsm/detached_objects.h"
 #include "meta/hsm/records.h"
 #include "meta/state/deletions.h"
+#include "meta/state/pins.h"
 #include "meta/state/versions.h"
 #include "meta/state/xattr_records.h"
 
@@ -72,7 +73,9 @@ void CopyMetadata(const pb::Inode& source, pb::Inode& inode) {
   attributes.set_size(old_attributes.size());
   attributes.set_data_version(GetStoredVersion(old_attributes.data_version()));
   if (!source.symlink_target().empty()) inode.set_symlink_target(source.symlink_target());
-  inode.set_hsm_flags(source.hsm_flags());
+  // Like a pin, a flag that counts as one would return without a check of the limits.
+  const uint32_t user_flags = S_ISREG(old_attributes.mode()) ? source.hsm_flags() & kUserHsmFlags : 0;
+  inode.set_hsm_flags(source.hsm_flags() & ~(user_flags | FromUserFlags(user_flags)));
   inode.set_has_deleted_links(source.has_deleted_links());
 }
 

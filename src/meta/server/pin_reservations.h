@@ -2,6 +2,7 @@
 
 #include <list>
 #include <set>
+#include <vector>
 
 #include "cluster/config.h"
 #include "meta/state/shard_state.h"
@@ -32,17 +33,42 @@ class PinReservations {
     std::set<Fid> fids_;
   };
 
+  // The bytes that a commit adds to a file that `uids` have pinned. Lasts until it is destroyed.
+  class Growth {
+   public:
+    Growth(PinReservations& owner, std::vector<uint32_t> uids, uint64_t byte_count)
+        : owner_(owner),
+          uids_(std::move(uids)),
+          byte_count_(byte_count),
+          position_(owner.growths_.insert(owner.growths_.end(), this)) {}
+    Growth(const Growth&) = delete;
+    ~Growth() { owner_.growths_.erase(position_); }
+
+   private:
+    friend class PinReservations;
+
+    PinReservations& owner_;
+    const std::vector<uint32_t> uids_;
+    const uint64_t byte_count_;
+    const std::list<const Growth*>::iterator position_;
+  };
+
   PinReservations(const ClusterConfig& config, const ShardState& state) : config_(config), state_(state) {}
 
   // `capacity` is that of the fast tier, or 0 if it is unknown.
   void FillReport(pb::SpaceReport& report, uint64_t capacity) const;
 
- private:
-  uint64_t GetUserLimit(const Reservation& reservation, uint64_t capacity) const;
+  // Whether the pins of the unprivileged `uid` can take `byte_count` more, beside `others` on the other shards.
+  bool CanGrow(uint32_t uid, uint64_t byte_count, uint64_t capacity, const pb::PinnedBytes& others) const;
 
+  // For one user. That of the superuser is also the limit for all users together.
+  uint64_t GetLimit(bool is_superuser, uint64_t capacity) const;
+
+ private:
   const ClusterConfig& config_;
   const ShardState& state_;
   std::list<const Reservation*> reservations_;
+  std::list<const Growth*> growths_;
 };
 
 }  // namespace firn::meta

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <bit>
 
-#include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
 
 #include "cluster/hsm_methods.h"
 #include "common/generation.h"
@@ -22,10 +22,8 @@ constexpr Duration kReleaseRetryDelay = 1s;
 constexpr Duration kRefusedFileDelay = 5s;
 constexpr Duration kBlockedFileDelay = 1min;  // Meanwhile its copy may have moved to another node.
 constexpr Duration kPinReportTimeout = 300ms;
-constexpr Duration kRefusalLifetime = 500ms;  // Exceeds the interval at which a client repeats a commit.
 constexpr Duration kChunkRemovalTime = 10s;
 constexpr Duration kUsageSettlingTime = 2s;
-constexpr Duration kWriterWindow = 3s;
 constexpr Duration kPageInterval = 100us;
 
 constexpr size_t kFilesPerEntry = 128;
@@ -40,6 +38,21 @@ constexpr size_t kMaxUsedFileCount = 16384;
 constexpr int kUseTimeStepsPerQuietTime = 30;
 
 uint64_t GetNowMs() { return ToEpochMilliseconds(GetWallTime()); }
+
+uint64_t SumExtentLengths(const pb::CommitWrite& commit) {
+  uint64_t byte_count = 0;
+  for (const pb::Extent& extent : commit.extents()) byte_count += extent.length();
+  return byte_count;
+}
+
+// Exact for a file without holes.
+uint64_t GetMaxPinnedGrowth(const pb::Inode& inode, const pb::CommitWrite& commit) {
+  const uint64_t base_offset = commit.is_append() ? inode.attributes().size() : 0;
+  uint64_t new_size = inode.attributes().size();
+  for (const pb::Extent& extent : commit.extents())
+    new_size = std::max(new_size, base_offset + extent.offset() + extent.length());
+  return std::min(SumExtentLengths(commit), new_size - GetPinnedSize(inode));
+}
 
 }  // namespace
 
@@ -59,6 +72,10 @@ void TieringService::HandleEffects(const Effects& effects) {
   for (const auto& [queue, time_ms] : effects.new_policy_times) {
     min_times_ms_[queue] = std::min(min_times_ms_[queue], time_ms);
   }
+  for (const auto& [fid, kind, error] : effects.failed_actions) {
+    spdlog::warn("the {} of FID {:#x} has failed: {}", kind == pb::ACTION_ARCHIVE ? "archive" : "restore", fid,
+                 Status(error).ToString());
+  }
   if (effects.new_policy_times.empty() && effects.changed_actions.empty()) return;
   input_changed_.NotifyAll();
 }
@@ -73,38 +90,48 @@ void TieringService::AddUsedFile(Fid fid, uint64_t stored_time_ms) {
   if (is_outdated && used_fids_.size() < kMaxUsedFileCount) used_fids_.insert(fid);
 }
 
-Task<Result<LeaderCore::Applied>> TieringService::ProposeWrite(pb::Command& command) {
-  pb::MutateCommand& mutate = *command.mutable_mutate();
-  const pb::CommitWrite& commit = mutate.mutation().commit_write();
-  uint64_t byte_count = 0;
-  if (mutate.error() == pb::OK && !commit.has_compacted_layout_generation()) {
-    writer_sessions_.insert(mutate.session_id());
-    for (const pb::Extent& extent : commit.extents()) byte_count += extent.length();
-    mutate.set_error(AdmitWrite(byte_count));
-    if (mutate.error() != pb::OK) byte_count = 0;
+Task<ErrorCode> TieringService::AdmitWrite(const pb::MutateCommand& command, WriteReservations& output_reservations) {
+  const pb::CommitWrite& commit = command.mutation().commit_write();
+  if (commit.has_compacted_layout_generation()) co_return pb::OK;
+  if (core_.GetStoredSessions().FindEarlierResult(command.session_id(), command.request_id())) {
+    // The entry only replays that result, and the error keeps it from ever being executed without its checks.
+    co_return pb::SESSION_EXPIRED;
   }
-  reserved_write_bytes_ += byte_count;
-  const absl::Cleanup end_reservation = [&] { reserved_write_bytes_ -= byte_count; };
-  co_return co_await core_.Propose(command, GetNow() + kRequestTimeout);
+  const ErrorCode error =
+      co_await writes_.Reserve(command.session_id(), SumExtentLengths(commit), output_reservations.space);
+  co_return error != pb::OK ? error : AdmitPinnedGrowth(commit, output_reservations.pinned_growth);
 }
 
-ErrorCode TieringService::AdmitWrite(uint64_t byte_count) {
-  // Without a configured capacity, the data nodes refuse the chunks that do not fit.
-  const uint64_t capacity = config_.fast_tier_capacity;
-  const uint64_t required_bytes = directive_.other_used_bytes() + GetUsedBytes() + byte_count;
-  if (capacity == 0 || required_bytes + reserved_write_bytes_ <= capacity) return pb::OK;
-  // The reserved commits may only overwrite data, or fail.
-  if (required_bytes <= capacity) return pb::SPACE_PENDING;
-  if (byte_count > capacity) return pb::NO_SPACE;
-  refused_write_bytes_ = std::max(refused_write_bytes_, byte_count);
-  refusal_expiry_ = GetNow() + kRefusalLifetime;
-  input_changed_.NotifyAll();
-  return CanFreeSpace() ? pb::SPACE_PENDING : pb::NO_SPACE;
+// Any reader can pin a file, so a pin must not fail its writer. It ends instead.
+ErrorCode TieringService::AdmitPinnedGrowth(const pb::CommitWrite& commit,
+                                            std::optional<PinReservations::Growth>& output_growth) {
+  const std::shared_ptr<const pb::Inode> inode = core_.GetState().GetSharedInode(commit.fid());
+  if (!inode || GetCapacity() == 0) return pb::OK;
+  std::vector<uint32_t> uids = ListPinningUids(*inode);
+  const uint64_t byte_count = uids.empty() ? 0 : GetMaxPinnedGrowth(*inode, commit);
+  if (byte_count == 0) return pb::OK;
+  pb::PolicyCommand command;
+  for (const uint32_t uid : uids) {
+    if (uid == 0 || pin_reservations_.CanGrow(uid, byte_count, GetCapacity(), directive_.other_pinned())) continue;
+    if (IsPinnedByFlag(*inode) && uid == inode->attributes().uid()) return pb::QUOTA_EXCEEDED;
+    pb::PolicyCommand::FilePin& pin = *command.add_exceeded_pins();
+    pin.set_fid(commit.fid());
+    pin.set_uid(uid);
+  }
+  if (!command.exceeded_pins().empty()) tasks_.Spawn(EndExceededPins(std::move(command)));
+  output_growth.emplace(pin_reservations_, std::move(uids), byte_count);
+  return pb::OK;
+}
+
+Task<> TieringService::EndExceededPins(pb::PolicyCommand command) {
+  for (const pb::PolicyCommand::FilePin& pin : command.exceeded_pins())
+    spdlog::warn("FID {:#x} has grown beyond a limit on pins, so the pin of uid {} ends", pin.fid(), pin.uid());
+  co_await ExecutePolicyCommand(std::move(command));
 }
 
 Task<Result<LeaderCore::Applied>> TieringService::ProposePinChange(pb::Command& command) {
   std::optional<PinReservations::Reservation> reservation;
-  if (command.mutate().mutation().hsm().verb() == pb::HSM_RESTORE) {
+  if (command.mutate().mutation().hsm().verb() != pb::HSM_UNPIN) {
     reservation.emplace(pin_reservations_, command.mutate());
     if (!co_await WaitForDirective(kRequestTimeout / 2)) {
       co_return Status(pb::UNAVAILABLE, "the capacity of the fast tier and the pins of other shards are not known");
@@ -138,13 +165,15 @@ void TieringService::ReportStatus(pb::ShardStatus& status) const {
   status.set_fast_tier_capacity(GetCapacity());
   status.set_other_resident_bytes(directive_.other_resident_bytes());
   *status.mutable_pinned_bytes_by_uid() = ReadPinTotals(core_.GetState()).by_uid();
+  status.set_pin_limit_bytes(pin_reservations_.GetLimit(/*is_superuser=*/true, GetCapacity()));
+  status.set_user_pin_limit_bytes(pin_reservations_.GetLimit(/*is_superuser=*/false, GetCapacity()));
   // Chunks that are not committed yet can fill the disks before the usage has reached the high watermark.
   const bool is_nearly_full =
       directive_.other_used_bytes() + GetUsedBytes() > GetCapacity() / 100 * config_.low_watermark_percent;
   // While the usage rises, more of them may be about to be committed and reported.
   const bool may_reclaim = is_nearly_full || GetNow() < std::max(reclamation_end_, growth_end_);
-  status.set_is_freeing_space(GetCapacity() != 0 && CanFreeSpace() && may_reclaim);
-  if (CanFreeSpace()) {
+  status.set_is_freeing_space(GetCapacity() != 0 && writes_.CanFreeSpace() && may_reclaim);
+  if (writes_.CanFreeSpace()) {
     status.set_disk_measurement_age_ms(disk_measurement_time_ ? ToMilliseconds(GetNow() - *disk_measurement_time_)
                                                               : UINT32_MAX);
   }
@@ -162,8 +191,9 @@ Task<> TieringService::Run() {
     const TimePoint report_time = GetNow();
     Result<pb::SpaceDirective> directive =
         co_await core_.GetRouter().Call(kSchedulerShard, methods::kReportSpace, report, GetNow() + kReportTimeout);
+    if (directive.ok()) directive_ = *directive;
+    writes_.HandleResponse(directive.ok());
     if (directive.ok()) {
-      directive_ = *std::move(directive);
       if (directive_.capacity() != 0) answered_report_ = report_count_;
       if (directive_.has_disk_measurement_age_ms())
         disk_measurement_time_ = report_time - std::chrono::milliseconds(directive_.disk_measurement_age_ms());
@@ -190,7 +220,7 @@ Task<> TieringService::WaitForNextRound() {
     const uint64_t change = std::max(used_bytes, reported_used_bytes_) - std::min(used_bytes, reported_used_bytes_);
     if (directive_.is_reclaiming() && !directive_.is_exhausted()) return true;
     if (answered_report_ < awaited_report_ && GetNow() < awaited_report_deadline_) return true;
-    return refused_write_bytes_ != 0 || actions_.HasBacklog() ||
+    return writes_.NeedsReport() || actions_.HasBacklog() ||
            (directive_.capacity() != 0 && change > directive_.capacity() / 1000);
   };
   while (!is_busy() && co_await input_changed_.Wait(deadline)) {
@@ -198,18 +228,12 @@ Task<> TieringService::WaitForNextRound() {
 }
 
 pb::SpaceReport TieringService::BuildReport() {
-  if (GetNow() >= writer_window_start_ + kWriterWindow) {
-    previous_writer_count_ = std::exchange(writer_sessions_, {}).size();
-    writer_window_start_ = GetNow();
-  }
   pb::SpaceReport report;
   report.set_shard(core_.GetShardId());
   report.set_used_bytes(reported_used_bytes_ = GetUsedBytes());
   report.set_resident_bytes(GetResidentBytes());
-  report.set_writer_count(std::max(previous_writer_count_, writer_sessions_.size()));
   *report.mutable_backlog() = actions_.GetBacklog(GetNow());
-  if (GetNow() >= refusal_expiry_) refused_write_bytes_ = 0;
-  report.set_refused_write_bytes(refused_write_bytes_);
+  writes_.FillReport(report);
   pin_reservations_.FillReport(report, GetCapacity());
   ++report_count_;
   return report;
@@ -225,7 +249,8 @@ std::vector<PolicyKey> TieringService::AddCandidates(pb::SpaceReport& report) {
   // Keys in the near future are those of files that have just been restored.
   uint64_t end_ms = now_ms + ToMilliseconds(config_.restore_grace_time);
   std::vector<PolicyKey> keys;
-  for (uint8_t queue = std::bit_width(config_.min_release_size); queue < kPinQueue; ++queue) {
+  const uint64_t min_size = directive_.releases_small_files() ? 1 : config_.min_release_size;
+  for (uint8_t queue = std::bit_width(min_size); queue < kPinQueue; ++queue) {
     std::ranges::copy(ScanQueue(queue, end_ms, kFilesPerEntry, is_unused), std::back_inserter(keys));
     std::ranges::sort(keys, {}, [](const PolicyKey& key) { return std::pair(key.time_ms, key.fid); });
     if (keys.size() < kFilesPerEntry) continue;
@@ -247,6 +272,7 @@ std::vector<PolicyKey> TieringService::AddCandidates(pb::SpaceReport& report) {
     candidate.set_use_time_ms(key.time_ms);
     candidate.set_byte_count(byte_count);
   }
+  report.set_expected_freeable_bytes(freeable_bytes);
   if (!may_free_more && keys.size() < kFilesPerEntry && actions_.GetArchiveCount() < kMaxQueuedArchiveCount) {
     report.set_max_freeable_bytes(freeable_bytes);
   }
@@ -386,7 +412,7 @@ Task<> TieringService::ReleaseFiles(std::vector<PolicyKey> candidates, uint64_t 
 Task<> TieringService::AdmitRestores() {
   const uint64_t limit =
       directive_.capacity() == 0 ? GetResidentBytes() + kProvisionalRestoreBytes : directive_.used_bytes_limit();
-  actions_.SetRestoreAllowance(limit - std::min(limit, GetUsedBytes() + reserved_write_bytes_));
+  actions_.SetRestoreAllowance(limit - std::min(limit, GetUsedBytes() + writes_.GetReservedBytes()));
   while (coordinator_.AdmitRestores(kAdmissionsPerPage, directive_.overtaking()) == kAdmissionsPerPage)
     co_await Sleep(kPageInterval);
   if (directive_.capacity() == 0) co_return;

@@ -9,6 +9,7 @@
 
 #include "meta/server/pin_reservations.h"
 #include "meta/server/release_service.h"
+#include "meta/server/write_admission.h"
 #include "meta/state/policy_index.h"
 #include "proto/tiering.pb.h"
 
@@ -25,11 +26,17 @@ class TieringService {
   // Notes an open. Use times reach the log in batches, and those not yet written are lost with the term.
   void RecordUse(const pb::Inode& inode);
 
-  // Proposes `command`, which has a CommitWrite, and reserves its bytes until it is applied. If they do not fit into
-  // the fast tier, its error is SPACE_PENDING while the policy may still free that space, and otherwise NO_SPACE.
-  Task<Result<LeaderCore::Applied>> ProposeWrite(pb::Command& command);
+  // What an admitted commit holds until it is applied.
+  struct WriteReservations {
+    std::optional<WriteAdmission::Reservation> space;
+    std::optional<PinReservations::Growth> pinned_growth;
+  };
+  // Returns an error of WriteAdmission::Reserve, or QUOTA_EXCEEDED if the file has its owner's flag and would exceed a
+  // limit on pins.
+  Task<ErrorCode> AdmitWrite(const pb::MutateCommand& command, WriteReservations& output_reservations);
 
-  // For a request that adds or removes pins. Fails with UNAVAILABLE if it adds some and the limits are unknown.
+  // For a request that adds or removes pins, or flags that count as pins. Fails with UNAVAILABLE if it adds some and
+  // the limits are unknown.
   Task<Result<LeaderCore::Applied>> ProposePinChange(pb::Command& command);
 
   // For MutateResponse.write_rate_limit.
@@ -38,7 +45,8 @@ class TieringService {
   void ReportStatus(pb::ShardStatus& status) const;
 
  private:
-  ErrorCode AdmitWrite(uint64_t byte_count);
+  ErrorCode AdmitPinnedGrowth(const pb::CommitWrite& commit, std::optional<PinReservations::Growth>& output_growth);
+  Task<> EndExceededPins(pb::PolicyCommand command);
 
   Task<> Run();
   Task<> WaitForNextRound();
@@ -67,7 +75,6 @@ class TieringService {
 
   // 0 while it is unknown.
   uint64_t GetCapacity() const { return std::max(directive_.capacity(), config_.fast_tier_capacity); }
-  bool CanFreeSpace() const { return !directive_.is_exhausted() && !directive_.is_archive_stalled(); }
   uint64_t GetResidentBytes() const { return core_.GetState().header().counters().resident_bytes(); }
   uint64_t GetUsedBytes() const { return GetResidentBytes() + actions_.GetAdmittedBytes(); }
   bool IsOpen(Fid fid) { return core_.GetSessions().GetHandles().IsOpen(fid); }
@@ -91,9 +98,6 @@ class TieringService {
   uint64_t total_used_bytes_ = 0;  // Of all shards, at the last directive.
   TimePoint growth_end_;           // Shortly after that has last risen.
   std::optional<TimePoint> disk_measurement_time_;
-  uint64_t reserved_write_bytes_ = 0;  // Of the admitted commits that are not applied yet.
-  uint64_t refused_write_bytes_ = 0;
-  TimePoint refusal_expiry_;  // Until then, refused_write_bytes_ is reported.
   // No key of the queue has a lower time, except those of blocked files. Scans start here, and so do not pass the same
   // deleted keys again and again.
   std::array<uint64_t, kPolicyQueueCount> min_times_ms_{};
@@ -104,11 +108,9 @@ class TieringService {
   std::map<Fid, TimePoint /*retry time*/> refused_fids_;  // Their release has failed with UNAVAILABLE.
   std::set<Fid> used_fids_;
   TimePoint next_use_flush_time_;
-  std::set<uint64_t> writer_sessions_;  // Since writer_window_start_.
-  size_t previous_writer_count_ = 0;
-  TimePoint writer_window_start_;
   uint64_t reported_used_bytes_ = 0;
   Notifier input_changed_;
+  WriteAdmission writes_{config_, directive_, [this] { return GetUsedBytes(); }, input_changed_};
   TaskScope release_task_;
   TaskScope tasks_;
 };

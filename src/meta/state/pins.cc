@@ -1,5 +1,7 @@
 #include "meta/state/pins.h"
 
+#include <sys/stat.h>
+
 #include <algorithm>
 #include <map>
 
@@ -11,13 +13,8 @@ constexpr int kMaxPinsPerFile = 1024;
 
 uint64_t DecodeTotal(std::string_view value) { return ConsumeBigEndian<uint64_t>(value); }
 
-uint64_t GetUserTotal(const ShardState& state, uint32_t uid) {
-  const std::optional<std::string> value = state.Get(MakeKey(Table::kPinTotal, uint64_t{uid}));
-  return value ? DecodeTotal(*value) : 0;
-}
-
 void AddToUserTotal(ShardState& state, uint32_t uid, int64_t delta) {
-  const uint64_t total = GetUserTotal(state, uid) + delta;
+  const uint64_t total = GetUserPinTotal(state, uid) + delta;
   std::string key = MakeKey(Table::kPinTotal, uint64_t{uid});
   if (total == 0) return state.Delete(std::move(key));
   std::string value;
@@ -31,15 +28,28 @@ uint64_t SumStoredBytes(const pb::Inode& inode) {
 }
 
 uint64_t GetCountedSize(const pb::Inode& inode) {
-  return inode.tiering().caps_pinned_size() ? GetPinnedSize(inode) : SumStoredBytes(inode);
+  return inode.tiering().caps_pinned_size() || IsPinnedByFlag(inode) ? GetPinnedSize(inode) : SumStoredBytes(inode);
 }
 
 }  // namespace
 
 uint64_t GetPinnedSize(const pb::Inode& inode) { return std::min(SumStoredBytes(inode), inode.attributes().size()); }
 
-bool HasPin(const pb::Inode& inode, uint32_t uid) {
-  return std::ranges::count(inode.tiering().pins(), uid, &pb::Pin::uid) > 0;
+bool IsPinnedByFlag(const pb::Inode& inode) {
+  return (inode.hsm_flags() & kUserHsmFlags) != 0 && S_ISREG(inode.attributes().mode()) &&
+         inode.attributes().link_count() != 0;
+}
+
+bool IsPinned(const pb::Inode& inode) { return !inode.tiering().pins().empty() || IsPinnedByFlag(inode); }
+
+bool IsPinnedBy(const pb::Inode& inode, uint32_t uid) { return std::ranges::count(ListPinningUids(inode), uid) > 0; }
+
+std::vector<uint32_t> ListPinningUids(const pb::Inode& inode) {
+  std::vector<uint32_t> uids;
+  for (const pb::Pin& pin : inode.tiering().pins()) uids.push_back(pin.uid());
+  const uint32_t owner = inode.attributes().uid();
+  if (IsPinnedByFlag(inode) && std::ranges::count(uids, owner) == 0) uids.push_back(owner);
+  return uids;
 }
 
 uint64_t GetPinEnd(const pb::Inode& inode) {
@@ -57,10 +67,10 @@ std::optional<PolicyKey> GetPinKey(const pb::Inode& inode) {
 void UpdatePinTotals(ShardState& state, const pb::Inode& previous, const pb::Inode& inode) {
   std::map<uint32_t, int64_t> deltas;
   for (const auto& [version, sign] : {std::pair(&previous, -1), std::pair(&inode, 1)}) {
-    if (version->tiering().pins().empty()) continue;
+    if (!IsPinned(*version)) continue;
     const int64_t delta = sign * static_cast<int64_t>(GetCountedSize(*version));
     state.mutable_counters().set_pinned_bytes(state.header().counters().pinned_bytes() + delta);
-    for (const pb::Pin& pin : version->tiering().pins()) deltas[pin.uid()] += delta;
+    for (const uint32_t uid : ListPinningUids(*version)) deltas[uid] += delta;
   }
   for (const auto& [uid, delta] : deltas) {
     if (delta != 0) AddToUserTotal(state, uid, delta);
@@ -78,20 +88,31 @@ pb::PinnedBytes ReadPinTotals(const ShardState& state) {
   return totals;
 }
 
+uint64_t GetUserPinTotal(const ShardState& state, uint32_t uid) {
+  const std::optional<std::string> value = state.Get(MakeKey(Table::kPinTotal, uint64_t{uid}));
+  return value ? DecodeTotal(*value) : 0;
+}
+
+bool FitsPinLimits(const ShardState& state, const pb::Inode& inode, uint32_t uid, const pb::PinLimits& limits) {
+  if (IsPinnedBy(inode, uid)) return true;
+  const bool caps_size = state.entry_version() >= pb::COMMAND_VERSION_FORMAT_3_REVISED;
+  const uint64_t size = caps_size ? GetPinnedSize(inode) : GetCountedSize(inode);
+  if (!IsPinned(inode) && state.header().counters().pinned_bytes() + size > limits.total_bytes()) return false;
+  return GetUserPinTotal(state, uid) + size <= limits.user_bytes();
+}
+
 bool AddPin(const ShardState& state, pb::Inode& inode, uint32_t uid, uint64_t duration_ms,
             const pb::PinLimits& limits) {
   if (state.entry_version() >= pb::COMMAND_VERSION_FORMAT_3_REVISED)
     inode.mutable_tiering()->set_caps_pinned_size(true);
-  const uint64_t size = GetCountedSize(inode);
-  if (size == 0 && state.entry_version() < pb::COMMAND_VERSION_FORMAT_3_REVISED) return true;
+  if (GetCountedSize(inode) == 0 && state.entry_version() < pb::COMMAND_VERSION_FORMAT_3_REVISED) return true;
   const uint64_t end_ms = ToEpochMilliseconds(state.entry_time()) + duration_ms;
   auto& pins = *inode.mutable_tiering()->mutable_pins();
   if (const auto pin = std::ranges::find(pins, uid, &pb::Pin::uid); pin != pins.end()) {
     pin->set_end_ms(std::max(pin->end_ms(), end_ms));
     return true;
   }
-  if (pins.empty() && state.header().counters().pinned_bytes() + size > limits.total_bytes()) return false;
-  if (GetUserTotal(state, uid) + size > limits.user_bytes() || pins.size() >= kMaxPinsPerFile) return false;
+  if (!FitsPinLimits(state, inode, uid, limits) || pins.size() >= kMaxPinsPerFile) return false;
   pb::Pin& pin = *pins.Add();
   pin.set_uid(uid);
   pin.set_end_ms(end_ms);

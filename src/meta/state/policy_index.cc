@@ -95,7 +95,6 @@ void UpdatePolicyIndex(ShardState& state, const pb::Inode& previous, pb::Inode& 
   UpdateTieringState(state, previous, inode);
   MoveKey(state, GetPolicyKey(previous), GetPolicyKey(inode));
   MoveKey(state, GetPinKey(previous), GetPinKey(inode));
-  UpdatePinTotals(state, previous, inode);
 }
 
 void ExtendGraceTime(const ShardState& state, pb::Inode& inode, uint64_t duration_ms) {

@@ -7,6 +7,7 @@
 #include "common/reclamation.h"
 #include "meta/state/inode_encoding.h"
 #include "meta/state/lease_keys.h"
+#include "meta/state/pins.h"
 #include "meta/state/policy_index.h"
 #include "meta/state/versions.h"
 
@@ -24,6 +25,10 @@ void SetUnstoredAttributes(const pb::ShardHeader& header, Fid fid, pb::Inode& in
   const auto& locations = inode.hsm().object().locations();
   inode.mutable_attributes()->set_fid(fid);
   inode.mutable_attributes()->set_archive_volume(locations.empty() ? 0 : locations[0].volume());
+  const pb::ArchiveObject& object = inode.hsm().object();
+  const uint64_t data_size = object.has_sparse() ? object.sparse().data_size() : inode.released_length();
+  inode.mutable_attributes()->set_released_hole_bytes(inode.released_length() -
+                                                      std::min(inode.released_length(), data_size));
   inode.set_resident_bytes(GetResidentBytes(inode));
   AddVersionOffset(header, inode);
 }
@@ -187,8 +192,11 @@ void ShardState::PutInode(pb::Inode& inode) {
     const uint32_t bits = GetChangedBits(*previous, inode);
     if (bits != 0) effects_.changed_leases.push_back(MakeInodeLease(fid, bits));
   }
+  if (previous || entry_version_ >= pb::COMMAND_VERSION_FORMAT_4)
+    UpdatePinTotals(*this, previous ? *previous : pb::Inode::default_instance(), inode);
   attributes.clear_fid();
   attributes.clear_archive_volume();
+  attributes.clear_released_hole_bytes();
   inode.clear_resident_bytes();
   RemoveVersionOffset(inode);
   Put(MakeKey(Table::kInode, fid), EncodeInode(inode));
@@ -205,6 +213,8 @@ void ShardState::DeleteInode(Fid fid) {
   if (const auto previous = GetSharedInode(fid)) {
     usage_.RecordChange(fid, GetCharge(*previous), {});
     UpdateReclamationIndex(*this, previous->attributes(), false);
+    if (entry_version_ >= pb::COMMAND_VERSION_FORMAT_4)
+      UpdatePinTotals(*this, *previous, pb::Inode::default_instance());
   }
   Delete(MakeKey(Table::kInode, fid));
   effects_.changed_leases.push_back(MakeInodeLease(fid, kAllInodeBits));

@@ -28,6 +28,7 @@ inline constexpr int kExtentBudget = 4096;
 struct Effects {
   std::vector<pb::Lease> changed_leases;  // Derived from the records that the entry wrote.
   std::vector<Fid> changed_actions;       // Inodes whose action was added, changed or ended.
+  std::vector<std::tuple<Fid, pb::ActionKind, ErrorCode>> failed_actions;
   std::vector<Fid> new_orphans;
   std::vector<Fid> changed_locks;
   std::vector<std::pair<uint8_t, uint64_t>> new_policy_times;  // The queue and time of each new PolicyKey.
