@@ -31,13 +31,16 @@ firn_add_module(metrics firn_data firn_archive firn_runtime PkgConfig::prometheu
 firn_add_module(fuse firn_control firn_admin firn_runtime PkgConfig::fuse3)
 
 file(GLOB_RECURSE cli_sources CONFIGURE_DEPENDS src/cli/*.cc)
-add_executable(firn ${cli_sources})
-target_link_libraries(firn firn_backup firn_fuse firn_metrics firn_mover CLI11::CLI11 nlohmann_json::nlohmann_json)
+add_library(firn_cli OBJECT ${cli_sources})
+target_link_libraries(firn_cli PUBLIC firn_backup firn_fuse firn_metrics firn_mover CLI11::CLI11
+                      nlohmann_json::nlohmann_json)
 if(NOT FIRN_SANITIZER)
   # glibc's allocator took a sixth of a metadata server's time.
-  target_link_libraries(firn PkgConfig::jemalloc)
+  target_link_libraries(firn_cli PUBLIC PkgConfig::jemalloc)
 endif()
-target_compile_definitions(firn PRIVATE FIRN_VERSION="${PROJECT_VERSION}")
+target_compile_definitions(firn_cli PRIVATE FIRN_VERSION="${PROJECT_VERSION}")
+add_executable(firn)
+target_link_libraries(firn firn_cli)
 
 add_subdirectory(bench)
 enable_testing()

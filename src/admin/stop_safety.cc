@@ -162,4 +162,15 @@ Task<Status> ConfirmSafeToStop(Network& network, const ClusterConfig& config, co
   }
 }
 
+bool AreOtherNodesCurrent(const pb::ClusterMap& map, const std::vector<pb::NodeReport>& reports, Role role,
+                          NodeId ignored_node) {
+  return std::ranges::all_of(reports, [&](const pb::NodeReport& report) {
+    if (report.id() == ignored_node || FindNode(map, report.id())->role() != role || !HoldsData(map, report.id()))
+      return true;
+    if (report.has_meta()) return std::ranges::all_of(report.meta().replicas(), &pb::ReplicaStatus::is_current);
+    return !report.has_error() && !report.archive().has_storage_error() && CountRepairs(report.data()) == 0 &&
+           CountRepairs(report.archive()) == 0;
+  });
+}
+
 }  // namespace firn

@@ -22,4 +22,8 @@ Status CheckSafeToStop(const pb::ClusterMap& map, const std::vector<pb::NodeRepo
 Task<Status> ConfirmSafeToStop(Network& network, const ClusterConfig& config, const pb::ClusterMap& map,
                                std::vector<NodeId> nodes);
 
+// Whether each node of `role` but `ignored_node` answers, and has all that it should hold.
+bool AreOtherNodesCurrent(const pb::ClusterMap& map, const std::vector<pb::NodeReport>& reports, Role role,
+                          NodeId ignored_node);
+
 }  // namespace firn

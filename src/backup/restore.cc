@@ -117,6 +117,20 @@ class Restorer {
     return finished_count > 0 && (finished_count < statuses.size() || reported_count == 0);
   }
 
+  // At a lower level, a node could go back to a program that misreads the backup's records.
+  Status CheckFeatureLevel() {
+    const FeatureLevel level = GetFeatureLevel(*context_.GetMap());
+    for (const pb::ShardBackup& shard : manifest_.shards()) {
+      const pb::CommandVersion version = ParseStored<pb::ShardHeader>(shard.header()).command_version();
+      FIRN_RETURN_IF_ERROR(CheckCommandVersionIsSupported(version, fmt::format("backup {}", number_)));
+      if (version <= GetLevelFormats(level).command_version) continue;
+      return {pb::NOT_SUPPORTED, fmt::format("backup {} is of a higher feature level than the cluster's {}; run `firn "
+                                             "upgrade finalize` first",
+                                             number_, level)};
+    }
+    return {};
+  }
+
   Task<Status> CheckShards() {
     const Result<RecoveryRun::Statuses> statuses = co_await run_.FetchStatuses({.allows_empty_shards = true});
     FIRN_CO_RETURN_IF_ERROR(statuses);
@@ -125,6 +139,7 @@ class Restorer {
                        fmt::format("the backup has {} shards and the cluster {}; run `firn shard add` first",
                                    manifest_.shards_size(), context_.GetShardCount()));
     }
+    FIRN_CO_RETURN_IF_ERROR(CheckFeatureLevel());
     is_finishing_ = IsFinishing(*statuses);
     for (const auto& [shard, status] : *statuses) {
       const pb::RecoveryState& state = status.state();

@@ -15,6 +15,8 @@
 namespace firn {
 namespace {
 
+constexpr Duration kStopSafetyTimeout = 60s;
+
 struct ClusterArguments {
   std::string directory;
   UpOptions up;
@@ -22,6 +24,7 @@ struct ClusterArguments {
   std::string role_name;
   std::string domain;
   bool is_json = false;
+  bool is_forced = false;
 };
 
 Result<LocalCluster> OpenExistingCluster(const std::string& directory) {
@@ -51,6 +54,14 @@ Status StartCluster(LocalCluster& cluster, const UpOptions& options) {
   return status;
 }
 
+Status ChangeMetaReplicaCount(const LocalCluster& cluster, uint32_t count) {
+  const auto cluster_operator = ClusterOperator::Connect(cluster.GetFiles());
+  FIRN_RETURN_IF_ERROR(cluster_operator);
+  FIRN_RETURN_IF_ERROR((*cluster_operator)->FetchLatestMap());
+  if (GetMetaReplicaCount(*(*cluster_operator)->GetMap()) == count) return {};
+  return (*cluster_operator)->SetMetaReplicaCount(count);
+}
+
 ExitStatus RunUp(const ClusterArguments& arguments) {
   Result<LocalCluster> cluster = LocalCluster::Open(arguments.directory);
   if (!cluster.ok()) return ReportUsageError(cluster.status());
@@ -58,6 +69,10 @@ ExitStatus RunUp(const ClusterArguments& arguments) {
   const Result<ClusterConfig> config = arguments.up.BuildConfig(cluster->GetConfig());
   if (!config.ok()) return ReportUsageError(config.status());
   if (const Status status = StartCluster(*cluster, arguments.up); !status.ok()) return ReportStatus(status);
+  if (const std::optional<uint32_t> count = arguments.up.GetMetaReplicaCount()) {
+    if (const Status status = ChangeMetaReplicaCount(*cluster, *count); !status.ok())
+      return ReportOperatorError(status);
+  }
 
   std::cout << fmt::format("The cluster in {} is running.\n", cluster->GetDirectory().string());
   for (const LocalProcess& process : cluster->ListProcesses()) {
@@ -77,7 +92,24 @@ Status StartOneProcess(LocalCluster& cluster, size_t index) {
   return {};
 }
 
-ExitStatus RunStart(const ClusterArguments& arguments) {
+Status StopForRestart(const LocalCluster& cluster, const LocalProcess& process, bool is_forced) {
+  FIRN_RETURN_IF_ERROR(cluster.CheckFeatureLevel());
+  if (!process.IsAlive()) return {};
+  if (process.IsMount()) {
+    return {pb::NOT_SUPPORTED,
+            fmt::format("{} is a running mount, which cannot be handed over yet. End its jobs, unmount {} and use "
+                        "`firn cluster start`",
+                        process.node.name, process.directory.string())};
+  }
+  if (!is_forced) {
+    const auto cluster_operator = ClusterOperator::Connect(cluster.GetFiles());
+    FIRN_RETURN_IF_ERROR(cluster_operator);
+    FIRN_RETURN_IF_ERROR((*cluster_operator)->WaitUntilStoppable(process.node.id, kStopSafetyTimeout));
+  }
+  return LocalCluster::StopProcesses({process});
+}
+
+ExitStatus RunStartOrRestart(const ClusterArguments& arguments, bool is_restart) {
   Result<LocalCluster> cluster = OpenExistingCluster(arguments.directory);
   if (!cluster.ok()) return ReportUsageError(cluster.status());
   if (const Status lock = cluster->Lock(); !lock.ok()) return ReportStatus(lock);
@@ -88,8 +120,14 @@ ExitStatus RunStart(const ClusterArguments& arguments) {
     return ReportUsageError(Status(pb::NOT_FOUND, fmt::format("no process is named {}; the cluster has {}",
                                                               arguments.process_name, absl::StrJoin(names, ", "))));
   }
-  return ReportStatus(StartOneProcess(*cluster, name - names.begin()));
+  const size_t index = name - names.begin();
+  const Status stopped =
+      is_restart ? StopForRestart(*cluster, cluster->ListProcesses()[index], arguments.is_forced) : Status();
+  return ReportStatus(stopped.ok() ? StartOneProcess(*cluster, index) : stopped);
 }
+
+ExitStatus RunStart(const ClusterArguments& arguments) { return RunStartOrRestart(arguments, /*is_restart=*/false); }
+ExitStatus RunRestart(const ClusterArguments& arguments) { return RunStartOrRestart(arguments, /*is_restart=*/true); }
 
 Status AddAndStartNode(LocalCluster& cluster, const ClusterArguments& arguments) {
   const auto cluster_operator = ClusterOperator::Connect(cluster.GetFiles());
@@ -153,6 +191,14 @@ Examples:
   CLI::App& start = add_command("start", "Start one stopped or killed process again", RunStart);
   start.add_option("NAME", arguments->process_name, "A name from `firn cluster status`")->required();
   start.footer("Example:\n  firn cluster start --dir /tmp/firn-demo meta-1");
+
+  CLI::App& restart = add_command("restart", "Replace one server or mover by this executable", RunRestart);
+  restart.add_option("NAME", arguments->process_name, "A name from `firn cluster status`")->required();
+  restart.add_flag("--force", arguments->is_forced, "Do not wait for the other nodes");
+  restart.footer(R"(First waits until the other nodes have caught up, and exits with 75 if that takes over a minute.
+
+Example:
+  firn cluster restart --dir /tmp/firn-demo meta-1)");
 
   CLI::App& add = add_command("add", "Add a node to the running cluster, and start it", RunAdd);
   AddNodeOptions(add, "ROLE", arguments->role_name, arguments->domain);

@@ -4,7 +4,10 @@
 #include <sys/file.h>
 #include <unistd.h>
 
+#include <thread>
+
 #include "admin/status.h"
+#include "admin/stop_safety.h"
 #include "cluster/placement.h"
 #include "cluster/shard_router.h"
 #include "runtime/config_storage.h"
@@ -134,6 +137,34 @@ Status ClusterOperator::SetNodeState(NodeId node, pb::NodeState state) {
   request.mutable_set_node_state()->set_node(node);
   request.mutable_set_node_state()->set_state(state);
   return ChangeCluster(request);
+}
+
+Status ClusterOperator::SetMetaReplicaCount(uint32_t count) {
+  pb::ChangeClusterRequest request;
+  request.set_meta_replica_count(count);
+  FIRN_RETURN_IF_ERROR(ChangeCluster(request));
+  WaitForMap([count](const pb::ClusterMap& map) {
+    const auto voter_count = std::min<size_t>(count, GetNodesWithRole(map, kMetaRole).size());
+    const auto has_count = [voter_count](const pb::GroupPlacement& group) {
+      return !group.is_changing() && std::cmp_equal(group.voters_size(), voter_count);
+    };
+    return GetMetaReplicaCount(map) != count || std::ranges::all_of(map.groups(), has_count);
+  });
+  if (GetMetaReplicaCount(*GetMap()) == count) return {};
+  return {pb::CANCELED, "another command has changed meta_replica_count"};
+}
+
+Status ClusterOperator::WaitUntilStoppable(NodeId node, Duration timeout) {
+  for (const TimePoint deadline = ReadMonotonicClock() + timeout;; std::this_thread::sleep_for(kPollInterval)) {
+    const SharedMap map = GetMap();
+    const pb::MapNode* entry = FindNode(*map, node);
+    if (entry == nullptr) return {};
+    const std::vector<pb::NodeReport> reports = CollectReports();
+    Status status = CheckSafeToStop(*map, reports, {node});
+    if (status.ok() || AreOtherNodesCurrent(*map, reports, static_cast<Role>(entry->role()), node)) return {};
+    if (ReadMonotonicClock() >= deadline) return status;
+    Run(maps_->FetchLatestMap());
+  }
 }
 
 Status ClusterOperator::CheckNodeTables() const {

@@ -45,6 +45,12 @@ class ClusterOperator {
   Status RemoveNode(NodeId node);
   Status SetNodeState(NodeId node, pb::NodeState state);
 
+  // Returns once each group has `count` voters.
+  Status SetMetaReplicaCount(uint32_t count);
+
+  // Waits until `node` is safe to stop, or as safe as it can be in a cluster of this size. Fails after `timeout`.
+  Status WaitUntilStoppable(NodeId node, Duration timeout);
+
   // Waits until the latest map satisfies `condition`, and returns false if `timeout` passes first.
   bool WaitForMap(FunctionRef<bool(const pb::ClusterMap&)> condition, std::optional<Duration> timeout = std::nullopt);
 

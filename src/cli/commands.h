@@ -22,6 +22,7 @@ void AddStatusCommand(CLI::App& app, ExitStatus& exit_status);
 void AddFsckCommand(CLI::App& app, ExitStatus& exit_status);
 void AddVolumeCommand(CLI::App& app, ExitStatus& exit_status);
 void AddNodeCommand(CLI::App& app, ExitStatus& exit_status);
+void AddUpgradeCommand(CLI::App& app, ExitStatus& exit_status);
 void AddShardCommand(CLI::App& app, ExitStatus& exit_status);
 void AddBackupCommand(CLI::App& app, ExitStatus& exit_status);
 void AddAcceptHistoryCommand(CLI::App& app, ExitStatus& exit_status);

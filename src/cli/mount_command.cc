@@ -14,6 +14,7 @@
 #include "fuse/kernel/kernel_read_ahead.h"
 #include "fuse/mount.h"
 #include "runtime/config_storage.h"
+#include "runtime/runtime.h"
 
 namespace firn {
 namespace {
@@ -54,6 +55,7 @@ ExitStatus RunMountCommand(const MountArguments& arguments) {
   if (error) return ReportUsageError(MakeErrnoStatus(error.value(), EscapeName(arguments.mount_point)));
   const std::string name = MakeClientName(mount_point);
   const CredentialPaths credentials = arguments.files.GetCredentials(kClientCertificateName);
+  if (const Status status = CheckClusterLevel(*config, credentials); !status.ok()) return ReportStatus(status);
   const auto exporter = StartMonitoring(arguments.monitoring, name, "mount", credentials);
   if (!exporter.ok()) return ReportStatus(exporter.status());
   auto on_ready = [&] {

@@ -25,6 +25,7 @@ struct NodeArguments {
   std::string role_name;
   std::vector<std::string> names;
   uint32_t shard_count = 0;
+  uint32_t replica_count = 0;
   bool waits = false;
   bool is_json = false;
 };
@@ -148,6 +149,13 @@ Status AddShards(ClusterOperator& cluster, const NodeArguments& arguments) {
   return {};
 }
 
+Status SetReplicaCount(ClusterOperator& cluster, const NodeArguments& arguments) {
+  FIRN_RETURN_IF_ERROR(cluster.SetMetaReplicaCount(arguments.replica_count));
+  std::cout << fmt::format("Each shard and the cluster map have {} voters.\n",
+                           cluster.GetMap()->groups(kMapGroup).voters_size());
+  return {};
+}
+
 CLI::App& AddCommand(CLI::App& parent, const char* name, const char* description, Runner run,
                      const std::shared_ptr<NodeArguments>& arguments, ExitStatus& exit_status) {
   CLI::App& command = *parent.add_subcommand(name, description);
@@ -196,7 +204,7 @@ To replace a node:
 
 void AddShardCommand(CLI::App& app, ExitStatus& exit_status) {
   auto arguments = std::make_shared<NodeArguments>();
-  CLI::App& shard = *app.add_subcommand("shard", "Add metadata shards to a running cluster");
+  CLI::App& shard = *app.add_subcommand("shard", "Add metadata shards to a running cluster, or change their voters");
   CLI::App& add = AddCommand(shard, "add", "Add shards, and return once they serve", AddShards, arguments, exit_status);
   add.add_option("COUNT", arguments->shard_count, "How many to add")
       ->transform(RemoveLeadingZeros)
@@ -207,6 +215,15 @@ void AddShardCommand(CLI::App& app, ExitStatus& exit_status) {
 
 Example:
   firn shard add --config /etc/firn/firn.toml 8)");
+
+  CLI::App& replicas = AddCommand(shard, "replicas", "Set the voters of each shard and of the cluster map",
+                                  SetReplicaCount, arguments, exit_status);
+  replicas.add_option("COUNT", arguments->replica_count, "3 or 5")->transform(RemoveLeadingZeros)->required();
+  replicas.footer(R"(With 5, any two metadata nodes may fail. That needs five of them, and feature level 2.
+Returns once all replicas have moved, and goes on if it is interrupted. Needs the key of a metadata node.
+
+Example:
+  firn shard replicas --config /etc/firn/firn.toml 5)");
 }
 
 }  // namespace firn

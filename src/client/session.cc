@@ -240,6 +240,7 @@ Task<> Session::Open() {
   request.set_client_id(context_.client_id);
   request.set_client_name(context_.options.name);
   request.set_client_scope(context_.options.scope);
+  request.set_highest_feature_level(GetHighestFeatureLevel());
   if (open_request_id_ == 0) open_request_id_ = ++context_.last_request_id;
   request.set_request_id(open_request_id_);
   const auto response =

@@ -198,7 +198,7 @@ std::vector<NodeId> GetStorageNodes(const pb::ClusterMap& map) {
 bool IsSettled(const pb::ClusterMap& map) {
   return std::ranges::none_of(map.groups(), &pb::GroupPlacement::is_changing) &&
          map.open_shard_count() == GetShardCount(map) && map.chunk_placements_size() == 1 &&
-         map.leaving_archive_nodes().empty();
+         map.leaving_archive_nodes().empty() && GetRequiredFeatureLevel(map) == GetFeatureLevel(map);
 }
 
 }  // namespace firn

@@ -12,6 +12,7 @@
 #include <toml++/toml.h>
 #include <boost/algorithm/string/predicate.hpp>
 
+#include "cluster/cluster_map.h"
 #include "cluster/placement.h"
 #include "cluster/units.h"
 #include "common/escape.h"
@@ -37,6 +38,8 @@ constexpr auto kRoleNames = std::to_array<RoleName>({{kMetaRole, "meta"},
 void VisitFields(auto& config, auto visit) {
   visit("cluster_id", config.cluster_id);
   visit("shard_count", config.shard_count);
+  visit("feature_level", config.feature_level);
+  visit("meta_replica_count", config.meta_replica_count);
   visit("meta_thread_count", config.meta_thread_count);
   visit("store_memory_limit", config.store_memory_limit);
   visit("wal_segment_size", config.wal_segment_size);
@@ -254,6 +257,11 @@ Status ValidateConfig(const ClusterConfig& config) {
   FIRN_RETURN_IF_ERROR(ValidateNodes(config.nodes));
   if (GetNodesWithRole(config, kMetaRole).empty()) return MakeError("nodes: at least one needs role = \"meta\"");
   FIRN_RETURN_IF_ERROR(RequireRange("shard_count", config.shard_count, 1, kMaxShardCount));
+  FIRN_RETURN_IF_ERROR(Require(
+      config.feature_level >= kFirstFeatureLevel && config.feature_level <= GetHighestFeatureLevel(), "feature_level",
+      config.feature_level, fmt::format("this program supports levels from 1 to {}", GetHighestFeatureLevel())));
+  FIRN_RETURN_IF_ERROR(CheckMetaReplicaCount(config.meta_replica_count, config.feature_level,
+                                             GetNodesWithRole(config, kMetaRole).size()));
   FIRN_RETURN_IF_ERROR(RequireRange("meta_thread_count", config.meta_thread_count, 0, 1024));
   FIRN_RETURN_IF_ERROR(RequireRange("store_memory_limit", config.store_memory_limit, 16 * kMiB));
   FIRN_RETURN_IF_ERROR(RequireRange("wal_segment_size", config.wal_segment_size, 4 * kKiB, kGiB));

@@ -30,7 +30,10 @@ Task<Result<SharedMap>> ReadMap(Disk& disk) {
 
 }  // namespace
 
-Task<Status> StoreMap(Disk& disk, const pb::ClusterMap& map) {
+Task<Status> StoreMap(const Environment& environment, const pb::ClusterMap& map) {
+  if (environment.require_feature_level)
+    FIRN_CO_RETURN_IF_ERROR(environment.require_feature_level(GetRequiredFeatureLevel(map)));
+  Disk& disk = *environment.disk;
   const std::string body = map.SerializeAsString();
   std::string content;
   AppendBigEndian(content, ComputeCrc32c(body));
@@ -57,8 +60,8 @@ Task<Result<uint64_t>> LoadStoredMap(const Environment& environment) {
 }
 
 MapFollower::MapFollower(const Environment& environment, uint64_t stored_version, Hooks hooks)
-    : network_(*environment.reactors.front().network),
-      disk_(*environment.disk),
+    : environment_(environment),
+      network_(*environment.reactors.front().network),
       hooks_(std::move(hooks)),
       router_(network_, environment.config),
       stored_version_(stored_version),
@@ -79,7 +82,7 @@ Task<> MapFollower::StoreMaps() {
   while (true) {
     co_await router_.GetMapClient().WaitForNewerMap(stored_version_);
     const SharedMap map = network_.GetClusterMap();
-    if (const Status status = co_await StoreMap(disk_, *map); !status.ok()) {
+    if (const Status status = co_await StoreMap(environment_, *map); !status.ok()) {
       spdlog::warn("cannot store version {} of the cluster map: {}", map->version(), status.ToString());
       co_await Sleep(kBackgroundRetryDelay);
       continue;
@@ -96,6 +99,7 @@ Task<> MapFollower::SendHeartbeats() {
     if (stored_version_ < router_.GetMap().version()) co_await map_stored_.Wait(GetNow() + kBackgroundRetryDelay);
     pb::Heartbeat heartbeat;
     heartbeat.set_map_version(stored_version_);
+    heartbeat.set_highest_feature_level(environment_.highest_feature_level);
     if (hooks_.fill_heartbeat) co_await hooks_.fill_heartbeat(heartbeat);
     auto response = co_await router_.Call(kMapGroup, methods::kHeartbeat, heartbeat,
                                           GetNow() + 2 * kHeartbeatAttemptTimeout, kHeartbeatAttemptTimeout);

@@ -8,7 +8,8 @@ namespace firn {
 
 // Gives the first reactor the map in the data directory, if it has one that is intact, and returns its version or 0.
 Task<Result<uint64_t>> LoadStoredMap(const Environment& environment);
-Task<Status> StoreMap(Disk& disk, const pb::ClusterMap& map);
+// First makes the node require the map's feature level.
+Task<Status> StoreMap(const Environment& environment, const pb::ClusterMap& map);
 
 // A node's part in the cluster map, on its first reactor: reports to the leader of group 0, which answers with each new
 // version; stores the map; and serves it to other processes.
@@ -28,8 +29,8 @@ class MapFollower {
   Task<> StoreMaps();
   Task<> SendHeartbeats();
 
+  const Environment& environment_;
   Network& network_;
-  Disk& disk_;
   Hooks hooks_;
   ShardRouter router_;
   uint64_t stored_version_;

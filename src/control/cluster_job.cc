@@ -2,6 +2,7 @@
 
 #include "admin/fsck.h"
 #include "admin/status.h"
+#include "admin/upgrade.h"
 #include "control/path_report.h"
 #include "control/queue_report.h"
 #include "control/quota_job.h"
@@ -27,11 +28,20 @@ Task<> ReportClusterStatus(ClusterJobContext context) {
   context.output.AddEvent(event);
 }
 
+Task<> ReportUpgrade(ClusterJobContext context, pb::UpgradeRequest request) {
+  Result<pb::UpgradeStatus> status = co_await RequestUpgrade(context.network, context.config, std::move(request));
+  if (!status.ok()) co_return context.output.AddError({}, status.code(), status.status().message());
+  pb::JobEvent event;
+  *event.mutable_upgrade() = *std::move(status);
+  context.output.AddEvent(event);
+}
+
 Task<> SelectJob(const ClusterJobContext& context, const Caller& caller, Fid directory, const pb::JobOptions& options) {
   if (options.has_paths()) return ReportPaths(context.client, caller, options.paths(), context.output);
   if (options.has_volumes()) return RunVolumeJob(context.network, context.config, options.volumes(), context.output);
   if (options.has_quota()) return RunQuotaJob(context.client, caller, directory, options.quota(), context.output);
   if (options.has_queue()) return ReportQueue(context.client, context.config, caller, context.output);
+  if (options.has_upgrade()) return ReportUpgrade(context, options.upgrade());
   if (options.has_fsck()) return ReportFsck(context, options.fsck().verify_content());
   return ReportClusterStatus(context);
 }

@@ -29,7 +29,7 @@ class MetaServer final : public Service {
     // On an empty disk, the initial map could start replicas that left this node long ago.
     if (*stored_version == 0) co_await maps.FetchLatestMap();
     const SharedMap map = maps.GetSharedMap();
-    if (map->version() != *stored_version) FIRN_CO_RETURN_IF_ERROR(co_await StoreMap(*environment_.disk, *map));
+    if (map->version() != *stored_version) FIRN_CO_RETURN_IF_ERROR(co_await StoreMap(environment_, *map));
 
     std::vector<Task<Status>> starts;
     starts.reserve(reactors_.size());

@@ -59,18 +59,23 @@ void Core::StepTowardMembership(const std::vector<NodeId>& voters, uint64_t epoc
   RemoveSurplusVoter(voters, may_transfer, now);
 }
 
-// Waits while the remaining voters would have no majority that answers.
+// Waits while the remaining voters would have no majority that answers. A voter that has just failed still counts as
+// live, so each must also have stored the latest membership entry, which is newer than the goal.
 void Core::RemoveSurplusVoter(const std::vector<NodeId>& voters, bool may_transfer, TimePoint now) {
+  const auto has_answered = [&](NodeId node) {
+    return IsCurrentMember(node, now) &&
+           (node == options_.node || peers_.at(node).durable_index >= GetMembershipIndex());
+  };
   std::vector<NodeId> surplus_voters;
   int current_count = 0;
   for (NodeId node : GetMembership().voters()) {
     if (std::ranges::count(voters, node) == 0) surplus_voters.push_back(node);
-    current_count += IsCurrentMember(node, now) ? 1 : 0;
+    current_count += has_answered(node) ? 1 : 0;
   }
   if (surplus_voters.empty()) return;
   const NodeId node = std::ranges::min(
       surplus_voters, {}, [&](NodeId voter) { return std::pair(IsCurrentMember(voter, now), voter == options_.node); });
-  if (IsCurrentMember(node, now)) --current_count;
+  if (has_answered(node)) --current_count;
   if (2 * current_count <= GetMembership().voters_size() - 1) return;
   if (node != options_.node) {
     std::ignore = ChangeMembership(node, MemberRole::kNone);

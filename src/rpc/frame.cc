@@ -9,6 +9,7 @@ namespace firn {
 namespace {
 
 constexpr size_t kMaxErrorMessageSize = 64 * kKiB;
+constexpr size_t kHelloPrefixSize = 2 * sizeof(uint32_t) + sizeof(uint64_t);
 
 template <typename T>
 char* StoreBigEndian(char* output, T value) {
@@ -109,23 +110,30 @@ Status FrameDecoder::Decode(std::string_view bytes, Visitor visitor) {
 
 std::string EncodeHello(const Hello& hello) {
   std::string payload;
-  AppendBigEndian(payload, hello.version);
+  AppendBigEndian(payload, hello.wire_versions.highest);
   AppendBigEndian(payload, hello.reactor_count);
   AppendBigEndian(payload, hello.membership_hash);
+  AppendBigEndian(payload, hello.wire_versions.lowest);
+  AppendBigEndian(payload, hello.highest_level);
+  AppendBigEndian(payload, hello.required_level);
   return payload + hello.cluster_id;
 }
 
 Result<Hello> DecodeHello(std::string_view payload) {
-  if (payload.size() < 2 * sizeof(uint32_t)) return Status(pb::CORRUPTED, "truncated hello frame");
-  Hello hello{ConsumeBigEndian<uint32_t>(payload), ConsumeBigEndian<uint32_t>(payload)};
-  if (hello.version != kWireVersion) {
-    return Status(
-        pb::NOT_SUPPORTED,
-        fmt::format("the caller has wire version {} and the server has wire version {}; upgrade the older one",
-                    hello.version, kWireVersion));
-  }
-  if (payload.size() < sizeof(uint64_t)) return Status(pb::CORRUPTED, "truncated hello frame");
+  if (payload.size() < kHelloPrefixSize) return Status(pb::CORRUPTED, "truncated hello frame");
+  Hello hello;
+  WireVersionRange& versions = hello.wire_versions;
+  versions.highest = ConsumeBigEndian<uint32_t>(payload);
+  // Before version 6, a hello had one version and none of the fields below.
+  if (versions.highest < GetWireVersions().lowest)
+    return NegotiateWireVersion({versions.highest, versions.highest}).status();
+  hello.reactor_count = ConsumeBigEndian<uint32_t>(payload);
   hello.membership_hash = ConsumeBigEndian<uint64_t>(payload);
+  if (payload.size() < 3 * sizeof(uint32_t)) return Status(pb::CORRUPTED, "truncated hello frame");
+  versions.lowest = ConsumeBigEndian<uint32_t>(payload);
+  hello.highest_level = ConsumeBigEndian<FeatureLevel>(payload);
+  hello.required_level = ConsumeBigEndian<FeatureLevel>(payload);
+  FIRN_RETURN_IF_ERROR(NegotiateWireVersion(versions));
   hello.cluster_id = payload;
   return hello;
 }

@@ -7,12 +7,12 @@
 #include "common/function.h"
 #include "common/limits.h"
 #include "common/result.h"
+#include "common/versions.h"
 #include "rpc/network.h"
 
 // The messages inside a TLS connection; see docs/formats/wire.md.
 namespace firn {
 
-inline constexpr uint32_t kWireVersion = 6;
 inline constexpr size_t kFrameHeaderSize = 23;
 inline constexpr int kFrameTimeoutBits = 24;
 inline constexpr uint32_t kMaxFrameTimeoutMs = (1U << kFrameTimeoutBits) - 1;
@@ -82,16 +82,18 @@ class FrameDecoder {
   std::string partial_frame_;
 };
 
-// The payload of the first frame in each direction.
+// The payload of the first frame in each direction. Its layout is the same in all wire versions from 6 on.
 struct Hello {
-  uint32_t version = kWireVersion;
+  WireVersionRange wire_versions = GetWireVersions();
   uint32_t reactor_count = 0;  // Of the accepting node. The caller sends 0.
   std::string cluster_id;
   uint64_t membership_hash = 0;  // Of the initial nodes and shards in the sender's configuration.
+  FeatureLevel highest_level = GetHighestFeatureLevel();
+  FeatureLevel required_level = kFirstFeatureLevel;  // The sender refuses programs below it.
 };
 
 std::string EncodeHello(const Hello& hello);
-// Fails with NOT_SUPPORTED for any version but kWireVersion.
+// Fails with NOT_SUPPORTED if the sender and this program have no wire version in common.
 Result<Hello> DecodeHello(std::string_view payload);
 
 // The payload of a kError frame. DecodeError never returns success.

@@ -157,6 +157,13 @@ Result<std::chrono::sys_seconds> GetOwnExpiryTime(const CredentialPaths& paths, 
                                                   paths.authority_certificate.native()));
 }
 
+// OpenSSL's FIPS mode refuses a list with X25519.
+bool SetKeyExchangeGroups(SSL_CTX* context) {
+  if (SSL_CTX_set1_groups_list(context, "X25519:P-256")) return true;
+  ERR_clear_error();
+  return SSL_CTX_set1_groups_list(context, "P-256");
+}
+
 Result<OpenSslPointer<SSL_CTX>> CreateTlsContext(const KeyAndCertificate& own, const CertificateList& authorities) {
   OpenSslPointer<SSL_CTX> owner(SSL_CTX_new(TLS_method()));
   SSL_CTX* context = owner.get();
@@ -168,7 +175,7 @@ Result<OpenSslPointer<SSL_CTX>> CreateTlsContext(const KeyAndCertificate& own, c
   };
   const bool is_configured = context != nullptr && SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) &&
                              SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384") &&
-                             SSL_CTX_set1_groups_list(context, "X25519") && SSL_CTX_set_num_tickets(context, 0) &&
+                             SetKeyExchangeGroups(context) && SSL_CTX_set_num_tickets(context, 0) &&
                              std::ranges::all_of(authorities, add_authority) &&
                              SSL_CTX_use_certificate(context, own.certificate.get()) &&
                              SSL_CTX_use_PrivateKey(context, own.key.get());

@@ -57,7 +57,7 @@ Task<> Channel::Connect() {
 }
 
 Task<Status> Channel::OpenConnection() {
-  const std::optional<NodeConfig> node = context_.LookUpNode(node_);
+  const std::optional<NodeConfig> node = context_.LookUpNode(node_, connect_failure_count_);
   if (!node) co_return Status(pb::NOT_FOUND, "not in the configuration");
   Result<SocketAddress> address = ResolveAddress(node->address, NameLookup::kForbidden);
   if (!address.ok()) {
@@ -96,7 +96,7 @@ Status Channel::FinishHandshake(const FrameHeader& header, std::string_view payl
   if (peer->node != node_) {
     return {pb::NOT_PERMITTED, fmt::format("the certificate is for node {}, not {}", peer->node, node_)};
   }
-  const Result<Hello> hello = context_.CheckHello(header, payload);
+  const Result<Hello> hello = connection_->AcceptHello(peer->role, header, payload);
   FIRN_RETURN_IF_ERROR(hello);
   if (hello->reactor_count == 0 || hello->reactor_count > kMaxReactorCount) {
     return {pb::CORRUPTED, fmt::format("invalid reactor count {}", hello->reactor_count)};
@@ -121,6 +121,7 @@ void Channel::HandleClose(const Status& reason) {
                 DescribeNode(context_, node_), reason.message());
   }
   last_error_ = reason.message();
+  if (state_ != State::kEstablished) ++connect_failure_count_;
   if (state_ != State::kEstablished || reason.code() == pb::TIMED_OUT) {
     backoff_ = std::clamp(2 * backoff_, kMinBackoff, kMaxBackoff);
   }

@@ -86,6 +86,7 @@ class Channel final : private Connection::Owner {
   std::shared_ptr<Connection> connection_;
 
   std::string last_error_;
+  uint32_t connect_failure_count_ = 0;
   Duration backoff_{0};     // Zero unless the latest attempt to connect has failed.
   TimePoint connect_time_;  // The start of the current attempt, or the earliest start of the next.
 

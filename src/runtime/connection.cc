@@ -106,8 +106,15 @@ void Connection::HandleEvent() {
   }
 }
 
+Result<Hello> Connection::AcceptHello(Role peer_role, const FrameHeader& header, std::string_view payload) {
+  Result<Hello> hello = context_.CheckHello(peer_role, header, payload);
+  if (hello.ok()) peer_highest_level_ = hello->highest_level;
+  return hello;
+}
+
 // Since the handshake, the certificate may have expired, or its authority or its node may have been removed.
 Status Connection::RecheckPeer() {
+  if (peer_highest_level_) FIRN_RETURN_IF_ERROR(context_.levels->CheckPeer(*peer_highest_level_));
   const TimePoint now = GetNow();
   if (now < peer_check_time_ + kPeerCheckInterval) return {};
   peer_check_time_ = now;

@@ -58,6 +58,8 @@ class Connection final : public FrameSink, public std::enable_shared_from_this<C
   SegmentCounts GetSegmentCounts() const;
   // The bytes that TCP has delivered in both directions. It makes a system call.
   uint64_t GetDeliveredSize() const;
+  // Checks the peer's first frame. The connection closes once the process requires a level that the peer lacks.
+  Result<Hello> AcceptHello(Role peer_role, const FrameHeader& header, std::string_view payload);
   Result<Identity> GetPeerIdentity() const { return ReadIdentity(stream_.GetPeerCertificate()); }
 
  private:
@@ -100,6 +102,7 @@ class Connection final : public FrameSink, public std::enable_shared_from_this<C
   std::shared_ptr<const Credentials> checked_credentials_;  // Their authorities gave peer_expiry_time_.
   std::optional<std::chrono::sys_seconds> peer_expiry_time_;
   std::optional<Result<Identity>> peer_identity_;
+  std::optional<FeatureLevel> peer_highest_level_;
 };
 
 // Fails unless a caller may send a frame of this kind after its hello.

@@ -6,6 +6,7 @@
 #include <cerrno>
 #include <thread>
 
+#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 #include <toml++/toml.h>
 
@@ -17,9 +18,9 @@
 namespace firn {
 namespace {
 
-// Each version has every record of the earlier ones, and others that an earlier program would ignore or misread.
-constexpr int kDirectoryVersion = 4;
 constexpr std::string_view kStampName = "identity.toml";
+constexpr std::string_view kVersionKey = "format_version";
+constexpr std::string_view kRequiredLevelKey = "required_feature_level";
 
 // A killed process holds its lock until the kernel has finished its I/O.
 constexpr Duration kLockTimeout = 2s;
@@ -50,68 +51,104 @@ std::string FormatInitialNodes(const ClusterConfig& config, Role role) {
 }
 
 // These values define the initial cluster map, so an edit could lose committed changes or misplace chunks.
-Stamp MakeStamp(const ClusterConfig& config, const NodeConfig& owner, int version) {
-  return {{"format_version", std::to_string(version)},
-          {"cluster_id", config.cluster_id},
+Stamp MakeIdentity(const ClusterConfig& config, const NodeConfig& owner) {
+  return {{"cluster_id", config.cluster_id},
           {"node", std::to_string(owner.id)},
           {"role", std::string(GetRoleName(owner.role))},
           {"shard_count", std::to_string(config.shard_count)},
+          {"feature_level", std::to_string(config.feature_level)},
+          {"meta_replica_count", std::to_string(config.meta_replica_count)},
           {"meta_nodes", FormatInitialNodes(config, kMetaRole)},
           {"data_nodes", FormatInitialNodes(config, kDataRole)},
           {"archive_nodes", FormatInitialNodes(config, kArchiveRole)}};
 }
 
-Status CheckStamp(const std::filesystem::path& path, std::string_view text, const Stamp& stamp) {
+// Fills in the keys that stamps from before feature levels lack.
+Result<toml::table> ReadStamp(const std::filesystem::path& path) {
+  const Result<std::string> text = ReadLocalFile(path);
+  FIRN_RETURN_IF_ERROR(text);
   try {
-    const toml::table stored = toml::parse(text);
-    for (const auto& [key, expected] : stamp) {
-      const std::string actual = stored[key].value_or("");
-      if (actual == expected) continue;
-      return {pb::INVALID_ARGUMENT, fmt::format("{}: the data directory has {} \"{}\", but this process needs \"{}\"",
-                                                path.native(), key, actual, expected)};
-    }
-    return {};
+    toml::table stamp = toml::parse(*text);
+    stamp.insert(kRequiredLevelKey, std::to_string(kFirstFeatureLevel));
+    stamp.insert("feature_level", std::to_string(kFirstFeatureLevel));
+    stamp.insert("meta_replica_count", std::to_string(kReplicaCount));
+    return stamp;
   } catch (const toml::parse_error& error) {
-    return {pb::CORRUPTED, fmt::format("{}: {}", path.native(), error.description())};
+    return Status(pb::CORRUPTED, fmt::format("{}: {}", path.native(), error.description()));
   }
 }
 
-// An upgrade raises the version before anything else is written, so that the earlier program refuses the directory.
-Status CheckOrWriteStamp(const std::filesystem::path& path, const ClusterConfig& config, const NodeConfig& owner) {
-  const Stamp stamp = MakeStamp(config, owner, kDirectoryVersion);
-  const Result<std::string> stored = ReadLocalFile(path);
-  if (!stored.ok() && stored.code() != pb::NOT_FOUND) return stored.status();
-  if (stored.ok()) {
-    int version = 1;
-    while (version < kDirectoryVersion &&
-           !CheckStamp(path, *stored, {MakeStamp(config, owner, version).front()}).ok()) {
-      ++version;
+// Returns 0 unless `key` has a number.
+uint32_t GetNumber(const toml::table& stamp, std::string_view key) {
+  uint32_t number = 0;
+  return absl::SimpleAtoi(stamp[key].value_or(""), &number) ? number : 0;
+}
+
+Status MakeMismatchError(const std::filesystem::path& path, const toml::table& stamp, std::string_view key,
+                         std::string_view expected) {
+  return {pb::INVALID_ARGUMENT, fmt::format("{}: the data directory has {} \"{}\", but this process needs \"{}\"",
+                                            path.native(), key, stamp[key].value_or(""), expected)};
+}
+
+// Each format version has every record of the earlier ones, and others that an earlier program would ignore or misread.
+// So the version of the required level is stamped before anything else is written.
+Result<FeatureLevel> CheckOrWriteStamp(const std::filesystem::path& directory, const ClusterConfig& config,
+                                       const NodeConfig& owner) {
+  const std::filesystem::path path = directory / kStampName;
+  FeatureLevel level = config.feature_level;
+  if (const Result<toml::table> stamp = ReadStamp(path); stamp.code() != pb::NOT_FOUND) {
+    FIRN_RETURN_IF_ERROR(stamp);
+    FIRN_RETURN_IF_ERROR(CheckDirectoryLevel(directory));
+    level = GetNumber(*stamp, kRequiredLevelKey);
+    if (level == 0) return MakeMismatchError(path, *stamp, kRequiredLevelKey, "a level");
+    const uint32_t version = GetNumber(*stamp, kVersionKey);
+    const uint32_t expected_version = GetLevelFormats(level).directory_version;
+    if (version == 0 || version > expected_version)
+      return MakeMismatchError(path, *stamp, kVersionKey, std::to_string(expected_version));
+    for (const auto& [key, expected] : MakeIdentity(config, owner)) {
+      if ((*stamp)[key] != expected) return MakeMismatchError(path, *stamp, key, expected);
     }
-    FIRN_RETURN_IF_ERROR(CheckStamp(path, *stored, MakeStamp(config, owner, version)));
-    if (version == kDirectoryVersion) return {};
+    if (version == expected_version) return level;
   }
-  std::string text;
-  for (const auto& [key, value] : stamp) text += fmt::format("{} = \"{}\"\n", key, value);
-  return ReplaceLocalFile(path, text);
+  FIRN_RETURN_IF_ERROR(StampDataDirectory(directory, config, owner, level));
+  return level;
 }
 
 }  // namespace
 
 uint64_t HashInitialMembership(const ClusterConfig& config) {
-  return ComputeHash(fmt::format("{};{};{};{}", config.shard_count, FormatInitialNodes(config, kMetaRole),
+  return ComputeHash(fmt::format("{};{};{};{};{};{}", config.shard_count, config.feature_level,
+                                 config.meta_replica_count, FormatInitialNodes(config, kMetaRole),
                                  FormatInitialNodes(config, kDataRole), FormatInitialNodes(config, kArchiveRole)));
 }
 
-Result<UniqueDescriptor> LockDataDirectory(const std::filesystem::path& path, const ClusterConfig& config,
-                                           const NodeConfig& owner) {
+Result<LockedDirectory> LockDataDirectory(const std::filesystem::path& path, const ClusterConfig& config,
+                                          const NodeConfig& owner) {
   FIRN_RETURN_IF_ERROR(CreateLocalDirectory(path));
   Result<UniqueDescriptor> directory = OpenLocalFile(path, O_RDONLY | O_DIRECTORY);
   FIRN_RETURN_IF_ERROR(directory);
   // Whoever created the directory may not have synced its name. The parent need not be readable.
   if (Status status = SyncLocalDirectory(path / ".."); status.code() == pb::IO_ERROR) return status;
   FIRN_RETURN_IF_ERROR(AcquireLock(directory->Get(), path));
-  FIRN_RETURN_IF_ERROR(CheckOrWriteStamp(path / kStampName, config, owner));
-  return directory;
+  const Result<FeatureLevel> level = CheckOrWriteStamp(path, config, owner);
+  FIRN_RETURN_IF_ERROR(level);
+  return LockedDirectory{*std::move(directory), *level};
+}
+
+Status StampDataDirectory(const std::filesystem::path& path, const ClusterConfig& config, const NodeConfig& owner,
+                          FeatureLevel level) {
+  Stamp stamp = {{kVersionKey, std::to_string(GetLevelFormats(level).directory_version)},
+                 {kRequiredLevelKey, std::to_string(level)}};
+  std::ranges::move(MakeIdentity(config, owner), std::back_inserter(stamp));
+  std::string text;
+  for (const auto& [key, value] : stamp) text += fmt::format("{} = \"{}\"\n", key, value);
+  return ReplaceLocalFile(path / kStampName, text);
+}
+
+Status CheckDirectoryLevel(const std::filesystem::path& path) {
+  const Result<toml::table> stamp = ReadStamp(path / kStampName);
+  if (!stamp.ok()) return {};
+  return CheckLevelIsSupported(GetNumber(*stamp, kRequiredLevelKey), "the data directory " + path.native());
 }
 
 }  // namespace firn

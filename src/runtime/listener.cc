@@ -27,7 +27,7 @@ class Handshake final : private Connection::Owner {
   Status HandleFrame(const FrameHeader& header, std::string_view payload) override {
     const Result<Identity> peer = connection_.GetPeerIdentity();
     Status status = context_.CheckIdentity(peer);
-    if (status.ok()) status = context_.CheckHello(header, payload).status();
+    if (status.ok()) status = connection_.AcceptHello(peer->role, header, payload).status();
     if (status.ok() && header.reactor_key == kAllReactors && peer->role != kClientRole) {
       status = {pb::NOT_PERMITTED, "only a client may open a shared connection"};
     }

@@ -51,15 +51,23 @@ Status NetworkContext::CheckIdentity(const Result<Identity>& holder) const {
                                          GetRoleName(holder->role), holder->node)};
 }
 
-std::optional<NodeConfig> NetworkContext::LookUpNode(NodeId id) const {
-  if (const NodeConfig* node = FindNode(config, id)) return *node;
+std::optional<NodeConfig> NetworkContext::LookUpNode(NodeId id, uint32_t failure_count) const {
   const SharedMap latest = map->Get();
   const pb::MapNode* node = latest == nullptr ? nullptr : FindNode(*latest, id);
-  return node == nullptr ? std::nullopt : std::optional(ToNodeConfig(*node));
+  const NodeConfig* configured = FindNode(config, id);
+  if (node != nullptr && (configured == nullptr || (node->has_moved() && failure_count % 2 == 0)))
+    return ToNodeConfig(*node);
+  return configured == nullptr ? std::nullopt : std::optional(*configured);
 }
 
-Result<Hello> NetworkContext::CheckHello(const FrameHeader& header, std::string_view payload) const {
-  if (header.kind == FrameKind::kError) return DecodeError(payload);
+Result<Hello> NetworkContext::CheckHello(Role peer_role, const FrameHeader& header, std::string_view payload) const {
+  const bool is_node = peer_role != kClientRole;
+  if (header.kind == FrameKind::kError) {
+    const Status refusal = DecodeError(payload);
+    if (is_node && refusal.code() == pb::NOT_SUPPORTED && refusal.detail() > GetHighestFeatureLevel())
+      FIRN_RETURN_IF_ERROR(levels->Require(refusal.detail()));
+    return refusal;
+  }
   if (header.kind != FrameKind::kHello) return Status(pb::CORRUPTED, "the first frame is not a hello");
   Result<Hello> hello = DecodeHello(payload);
   FIRN_RETURN_IF_ERROR(hello);
@@ -68,11 +76,14 @@ Result<Hello> NetworkContext::CheckHello(const FrameHeader& header, std::string_
                   fmt::format("the hello is for cluster {:?}, not {:?}", hello->cluster_id, config.cluster_id));
   }
   // Such a process would place chunks where no other looks for them, or leave shards out of a backup.
-  if (hello->membership_hash == membership_hash) return hello;
-  return Status(
-      pb::NOT_PERMITTED,
-      "the configurations of the caller and the server differ in shard_count, or in the ids, order or domains of "
-      "the initial servers; copy the server's file");
+  if (hello->membership_hash != membership_hash) {
+    return Status(pb::NOT_PERMITTED,
+                  "the configurations of the caller and the server differ in shard_count, feature_level, "
+                  "meta_replica_count, or in the ids, order or domains of the initial servers; copy the server's file");
+  }
+  FIRN_RETURN_IF_ERROR(levels->CheckPeer(hello->highest_level));
+  if (is_node) FIRN_RETURN_IF_ERROR(levels->Require(hello->required_level));
+  return hello;
 }
 
 }  // namespace firn

@@ -7,6 +7,7 @@
 #include "cluster/cluster_map.h"
 #include "rpc/frame.h"
 #include "runtime/credential_store.h"
+#include "runtime/level_guard.h"
 
 namespace firn {
 
@@ -31,15 +32,20 @@ struct NetworkContext {
   Status CheckIdentity(const Result<Identity>& holder) const;
 
   // From the configuration if it lists `id`, so that an address can be changed there; otherwise from the cluster map.
-  std::optional<NodeConfig> LookUpNode(NodeId id) const;
+  // If `firn node add` has moved the node, either address may be the outdated one. An even `failure_count`, of earlier
+  // attempts to connect, then selects that of the map.
+  std::optional<NodeConfig> LookUpNode(NodeId id, uint32_t failure_count = 0) const;
 
-  // Decodes the first frame of a connection, and checks its version, cluster and initial membership.
-  Result<Hello> CheckHello(const FrameHeader& header, std::string_view payload) const;
+  // Decodes the first frame of a connection, and checks its versions, cluster and initial membership. Takes over the
+  // required feature level of a node before any of its messages is processed.
+  Result<Hello> CheckHello(Role peer_role, const FrameHeader& header, std::string_view payload) const;
 
   // The payload of this process's hello. A caller passes a `reactor_count` of 0.
   std::string EncodeOwnHello(uint32_t reactor_count) const {
-    return EncodeHello(
-        {.reactor_count = reactor_count, .cluster_id = config.cluster_id, .membership_hash = membership_hash});
+    return EncodeHello({.reactor_count = reactor_count,
+                        .cluster_id = config.cluster_id,
+                        .membership_hash = membership_hash,
+                        .required_level = levels->GetRequiredLevel()});
   }
 
   ClusterConfig config;
@@ -54,6 +60,7 @@ struct NetworkContext {
   // A client gives up a direct connection that it has hardly used in an interval of this length.
   Duration direct_connection_interval = 5s;
   std::shared_ptr<ProcessMap> map = std::make_shared<ProcessMap>();
+  std::shared_ptr<LevelGuard> levels = std::make_shared<LevelGuard>();
 };
 
 }  // namespace firn

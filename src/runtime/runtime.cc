@@ -9,13 +9,45 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/map_methods.h"
 #include "runtime/server_host.h"
 
 namespace firn {
 namespace {
 
+constexpr Duration kLevelCheckTimeout = 1s;
+
 // There is no shutdown protocol: recovery must handle a crash at any point anyway.
 void ExitOnSignal(int /*signal*/) { _exit(0); }
+
+struct LevelSurvey {
+  size_t pending_count = 0;
+  bool has_answer = false;
+  Notifier call_ended;
+};
+
+// Only the handshake matters.
+Task<> ContactNode(Network& network, NodeId node, LevelSurvey& survey) {
+  ++survey.pending_count;
+  pb::GetClusterMapRequest request;
+  request.set_known_version(UINT64_MAX);
+  const auto response = co_await CallNode(network, {node}, methods::kGetClusterMap, request, kLevelCheckTimeout);
+  survey.has_answer |= response.code() != pb::UNREACHABLE;
+  --survey.pending_count;
+  survey.call_ended.NotifyAll();
+}
+
+Task<Status> SurveyLevels(Network& network, const NetworkContext& context) {
+  LevelSurvey survey;
+  TaskScope calls;
+  for (const NodeConfig& node : context.config.nodes) {
+    if (node.role == kMetaRole && !node.is_removed && node.id != context.identity.node)
+      calls.Spawn(ContactNode(network, node.id, survey));
+  }
+  while (survey.pending_count > 0 && !survey.has_answer && context.levels->CheckOwnProgram().ok())
+    co_await survey.call_ended.Wait();
+  co_return context.levels->CheckOwnProgram();
+}
 
 }  // namespace
 
@@ -35,6 +67,8 @@ Status RunService(ServerOptions options, ServiceFactory factory) {
   umask(S_IRWXG | S_IRWXO);  // RocksDB would create world-readable files.
   std::signal(SIGTERM, ExitOnSignal);
   std::signal(SIGINT, ExitOnSignal);
+  // An empty or old data directory does not know the level.
+  FIRN_RETURN_IF_ERROR(CheckClusterLevel(options.config, options.credentials));
   const Result<std::unique_ptr<ServerHost>> host = ServerHost::Create(options);
   FIRN_RETURN_IF_ERROR(host);
   Environment& environment = (*host)->GetEnvironment();
@@ -45,7 +79,18 @@ Status RunService(ServerOptions options, ServiceFactory factory) {
   spdlog::info("node {} is serving, with reactor_count {}", options.node, environment.reactors.size());
   if (options.on_started) options.on_started(**host);
   if (options.on_ready) first_reactor.GetLoop().Post(std::move(options.on_ready));
-  while (true) pause();
+  (*host)->GetLevels().WaitForUnsupportedLevel();
+  spdlog::error("{}", (*host)->GetLevels().CheckOwnProgram().message());
+  _exit(1);
+}
+
+Status CheckClusterLevel(const ClusterConfig& config, const CredentialPaths& credentials) {
+  PrepareProcess();
+  const Result<std::shared_ptr<const NetworkContext>> context = NetworkContext::Create(config, credentials);
+  FIRN_RETURN_IF_ERROR(context);
+  SystemLoop loop;
+  TcpNetwork network(*context);
+  return loop.RunUntilComplete(SurveyLevels(network, **context));
 }
 
 Result<ClientNetworkFactory> ClientNetworkFactory::Create(const ClusterConfig& config,

@@ -35,8 +35,12 @@ struct ServerOptions {
 
 // Runs a server process: calls PrepareProcess, creates and locks the data directory, checks its stamp, listens on the
 // node's address and runs `factory` on the first reactor. Returns only if that fails. SIGTERM and SIGINT end the
-// process at once with exit status 0.
+// process at once with exit status 0, and a feature level of the cluster that this program lacks with exit status 1.
 Status RunService(ServerOptions options, ServiceFactory factory);
+
+// Fails if `credentials` are unusable, or the first metadata node that answers requires a feature level that this
+// program lacks. Succeeds if none answers within a second. The calling thread must have no event loop.
+Status CheckClusterLevel(const ClusterConfig& config, const CredentialPaths& credentials);
 
 // Ignores SIGPIPE and raises RLIMIT_NOFILE to its hard limit.
 void PrepareProcess();

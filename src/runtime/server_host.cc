@@ -47,18 +47,22 @@ Result<std::unique_ptr<ServerHost>> ServerHost::Create(const ServerOptions& opti
     return Status(pb::INVALID_ARGUMENT, fmt::format("{}: the certificate is for node {}, not {}",
                                                     options.credentials.certificate.native(), identity.node, node->id));
   }
-  Result<UniqueDescriptor> lock = LockDataDirectory(options.data_directory, options.config, *node);
-  FIRN_RETURN_IF_ERROR(lock);
+  Result<LockedDirectory> directory = LockDataDirectory(options.data_directory, options.config, *node);
+  FIRN_RETURN_IF_ERROR(directory);
+  const std::shared_ptr<LevelGuard> levels = (*context)->levels;
+  FIRN_RETURN_IF_ERROR(levels->Require(directory->required_level));
+  levels->SetWriter(std::bind_front(StampDataDirectory, options.data_directory, options.config, *node));
   Result<UniqueDescriptor> socket = Listen(node->address);
   FIRN_RETURN_IF_ERROR(socket);
 
   std::unique_ptr<ServerHost> host(new ServerHost);
   host->context_ = *context;
-  host->directory_lock_ = *std::move(lock);
+  host->directory_lock_ = std::move(directory->lock);
   host->socket_ = *std::move(socket);
   host->disk_ = CreateLocalDisk(options.data_directory, options.config.store_memory_limit);
   host->environment_ = {.config = options.config, .node = node->id, .disk = host->disk_.get()};
   host->environment_.data_directory = std::filesystem::absolute(options.data_directory);
+  host->environment_.require_feature_level = std::bind_front(&LevelGuard::Require, levels);
   host->StartThreads(GetReactorCount(options, node->role), GetIoThreadCount(options, node->role),
                      options.max_direct_client_count);
   if (node->role == kMetaRole) {

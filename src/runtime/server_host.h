@@ -23,6 +23,7 @@ class ServerHost {
   ~ServerHost();
 
   Environment& GetEnvironment() { return environment_; }
+  const LevelGuard& GetLevels() const { return *context_->levels; }
   LoopThread& GetReactorThread(size_t index) { return *reactors_[index].thread; }
   TcpNetwork& GetReactorNetwork(size_t index) { return reactors_[index].object->network; }
   LoopThread& GetIoThread(size_t index) { return *io_threads_[index].thread; }

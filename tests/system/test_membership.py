@@ -1,17 +1,17 @@
 """Nodes and shards that are added, drained and replaced while the cluster is in use."""
 
 import contextlib
+import itertools
 import json
 import shutil
 import time
 
 import pytest
 
-from support.campaign import Campaign
+from support.campaign import run_checked_load
 from support.files import KIB, assert_tree_content, create_tree
 from support.waiting import wait_until
 
-CALL_TIMEOUT_MS = 10_000
 CHANGE_TIMEOUT = 90
 # Above max_inline_file_size, so that the files are on the data nodes.
 FILE_SIZE = 9 * KIB
@@ -65,19 +65,6 @@ def is_safe_to_stop(cluster, *names):
     result = run_command(cluster, "node", "safe-to-stop", *names, check=False)
     assert result.returncode in (0, 75), result.stderr
     return result.returncode == 0
-
-
-@contextlib.contextmanager
-def run_checked_load(cluster):
-    """Runs the main job during a with block, and requires that no call failed or stalled."""
-    campaign = Campaign(cluster, cluster.mounts[:2], rate=300, duration="240s", restore=True, create_size="9KiB")
-    campaign.start_load()
-    yield
-    campaign.stop_load()
-    report = campaign.wait_for_report()
-    assert report["failed_calls"] == []
-    assert report["steps"][0]["slowest_call_ms"] < CALL_TIMEOUT_MS
-    cluster.assert_fsck_passes()
 
 
 @pytest.mark.load
@@ -247,3 +234,52 @@ def test_invalid_changes_are_refused_and_change_nothing(cluster):
 
     assert json.loads(run_command(cluster, "node", "list", "--json").stdout)["version"] == 0
     assert (cluster.directory / "firn.toml").read_text() == config_text
+
+
+def wait_until_any_two_may_stop(cluster, names):
+    wait_until(lambda: all(is_safe_to_stop(cluster, *pair) for pair in itertools.pairwise(names)), "current voters", 60)
+
+
+@pytest.mark.load
+@pytest.mark.cluster_options(meta_replicas=5)
+def test_five_voters_serve_while_any_two_metadata_nodes_fail(cluster):
+    names = [process.name for process in cluster.list_processes("meta")]
+    assert not is_safe_to_stop(cluster, *names[:3])
+    with run_checked_load(cluster, call_timeout_ms=5000):
+        for index, pair in enumerate(itertools.pairwise([*names, names[0]])):
+            wait_until_any_two_may_stop(cluster, names)
+            nodes = [cluster.get_process(name) for name in pair]
+            with cluster.pause(*nodes) if index % 2 else contextlib.nullcontext():
+                if index % 2 == 0:
+                    cluster.kill(*nodes)
+                # Each shard commits an entry, and the cluster map has a leader.
+                for number in range(32):
+                    (cluster.mounts[0] / f"{index}-{number}").mkdir()
+                cluster.run_firn("upgrade", "status", cluster.mounts[0])
+            for node in nodes if index % 2 == 0 else ():
+                cluster.wipe(node)
+                cluster.start(node)
+    assert len(list(cluster.mounts[1].glob("?-*"))) == 5 * 32
+
+
+@pytest.mark.load
+@pytest.mark.cluster_options(meta_nodes=5, feature_level=1)
+def test_running_cluster_changes_between_three_and_five_voters(cluster):
+    def count_replicas():
+        nodes = json.loads(run_command(cluster, "node", "list", "--json").stdout)["nodes"]
+        return sum(len(node.get("shards", [])) + node.get("holds_map", False) for node in nodes)
+
+    names = [process.name for process in cluster.list_processes("meta")]
+    with run_checked_load(cluster, call_timeout_ms=5000):
+        result = run_command(cluster, "shard", "replicas", 5, check=False)
+        assert (result.returncode, "needs feature level 2" in result.stderr) == (2, True)
+        cluster.run_firn("upgrade", "finalize", cluster.mounts[0])
+        cluster.start_all(meta_replicas=5)
+        assert count_replicas() == 9 * 5
+        assert "5 copies" in run_command(cluster, "node", "drain", names[0], check=False).stderr
+
+        wait_until_any_two_may_stop(cluster, names)
+        cluster.kill(*(cluster.get_process(name) for name in names[:2]))
+        run_command(cluster, "shard", "replicas", 3)
+        assert count_replicas() == 9 * 3
+        assert is_safe_to_stop(cluster, names[2])

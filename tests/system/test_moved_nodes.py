@@ -3,16 +3,13 @@
 import pytest
 
 from support.archive_nodes import run_node_command
-from support.marks import expect_failure, requires_root
+from support.marks import requires_root
 from support.waiting import wait_until
 
 pytestmark = [requires_root, pytest.mark.cluster_options(shards=1, meta_threads=1, movers=1, mounts=1)]
 
 
-@pytest.mark.parametrize(
-    ("host", "timeout"),
-    [("127.0.0.1", 60), pytest.param("127.0.0.2", 10, marks=expect_failure("a mount keeps a node's former address"))],
-)
+@pytest.mark.parametrize(("host", "timeout"), [("127.0.0.1", 60), ("127.0.0.2", 10)])
 def test_mount_reaches_a_node_at_its_new_address(cluster, host, timeout):
     node = cluster.get_process("data-0")
     address = node.address.replace("127.0.0.1", host)

@@ -202,3 +202,20 @@ def test_mount_helper_names_the_cause_of_a_failure(shared_cluster, tmp_path, opt
         assert result.returncode != 0
         assert message in result.stderr
         assert not (tmp_path / "mount point").is_mount()
+
+
+def test_executable_needs_no_symbol_newer_than_glibc_2_34(binary_directory):
+    symbols = subprocess.check_output(["readelf", "--dyn-syms", "--wide", binary_directory / "firn"], text=True)
+    versions = {name: int(minor) for name, minor in re.findall(r"(\w+)@GLIBC_2\.(\d+)", symbols)}
+    assert versions
+    # Only those that the code names: a newer glibc's headers redirect some other calls to new symbols.
+    assert not {name for name, minor in versions.items() if minor > 34 and not name.startswith("_")}
+
+
+def test_package_excludes_mounts_from_updatedb_once(tmp_path):
+    settings = tmp_path / "updatedb.conf"
+    settings.write_text('# PRUNEFS="comment"\nPRUNEFS="NFS lustre"\n')
+    (command,) = (line for line in (DEPLOY_DIRECTORY / "debian/postinst").read_text().splitlines() if "PRUNEFS" in line)
+    for _ in range(2):
+        subprocess.run(command.replace("/etc/updatedb.conf", str(settings)), shell=True, check=True)
+    assert settings.read_text() == '# PRUNEFS="comment"\nPRUNEFS="fuse.firn NFS lustre"\n'

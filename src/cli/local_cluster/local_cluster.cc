@@ -14,6 +14,7 @@
 #include "admin/status.h"
 #include "cli/local_cluster/mount_point.h"
 #include "runtime/config_storage.h"
+#include "runtime/data_directory.h"
 #include "runtime/system_loop.h"
 
 namespace firn {
@@ -149,8 +150,16 @@ Status LocalCluster::Lock() {
   return Load();
 }
 
+Status LocalCluster::CheckFeatureLevel() const {
+  for (const LocalProcess& process : ListProcesses()) {
+    if (!process.IsMount()) FIRN_RETURN_IF_ERROR(CheckDirectoryLevel(process.directory));
+  }
+  return {};
+}
+
 Status LocalCluster::Configure(ClusterConfig config, uint32_t mount_count) {
   if (!IsCreated()) FIRN_RETURN_IF_ERROR(CheckUnused(directory_));
+  FIRN_RETURN_IF_ERROR(CheckFeatureLevel());
   std::vector<LocalProcess> outdated = ListProcesses();
   if (FormatConfig(config) == FormatConfig(config_)) {
     outdated.erase(outdated.begin(), outdated.end() - (mount_count_ - std::min(mount_count, mount_count_)));

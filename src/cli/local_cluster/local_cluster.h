@@ -45,6 +45,9 @@ class LocalCluster {
   // Reads the configuration again.
   Status Load();
 
+  // Fails if a data directory needs a newer program than this one.
+  Status CheckFeatureLevel() const;
+
   // Creates the cluster, or stores new settings and stops the processes that run with other ones. Selects ports if no
   // process runs and the stored ones are not free.
   Status Configure(ClusterConfig config, uint32_t mount_count);

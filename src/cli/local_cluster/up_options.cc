@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "cli/arguments.h"
+#include "cluster/cluster_map.h"
 #include "cluster/config_file.h"
 #include "cluster/placement.h"
 #include "cluster/units.h"
@@ -25,7 +26,7 @@ struct NodeCountOption {
 };
 
 constexpr auto kNodeCountOptions = std::to_array<NodeCountOption>({
-    {kMetaRole, "--meta-nodes", 3, 1, "Metadata servers"},
+    {kMetaRole, "--meta-nodes", 3, 1, "Metadata servers; 5 with --meta-replicas 5"},
     {kDataRole, "--data-nodes", 3, 1, "Data nodes"},
     {kArchiveRole, "--archive-nodes", 2, 1, "Archive nodes"},
     {kMoverRole, "--movers", 2, 0, "Movers"},
@@ -98,6 +99,11 @@ void UpOptions::AddTo(CLI::App& command) {
         ->default_str(std::to_string(option.default_count));
   }
   AddCount(command, "--shards", &ClusterConfig::shard_count, "Metadata shards");
+  command.add_option("--meta-replicas", meta_replica_count_, "Voters of each shard and of the cluster map: 3 or 5")
+      ->transform(RemoveLeadingZeros)
+      ->default_str(std::to_string(ClusterConfig().meta_replica_count));
+  AddCount(command, "--feature-level", &ClusterConfig::feature_level, "Feature level at which a new cluster starts");
+  command.get_option("--feature-level")->default_str(std::to_string(GetHighestFeatureLevel()));
   AddCount(command, "--meta-threads", &ClusterConfig::meta_thread_count,
            "Handler threads of each metadata server; 0 selects one for each shard");
   command.get_option("--meta-threads")->default_str(std::to_string(GetDefaultMetaThreadCount()));
@@ -156,17 +162,33 @@ void UpOptions::AddTo(CLI::App& command) {
 Result<ClusterConfig> UpOptions::BuildConfig(const ClusterConfig& current) const {
   const bool is_new = current.cluster_id.empty();
   ClusterConfig config = current;
-  if (is_new) config.meta_thread_count = GetDefaultMetaThreadCount();
+  if (is_new) {
+    config.meta_thread_count = GetDefaultMetaThreadCount();
+    config.feature_level = GetHighestFeatureLevel();
+    config.meta_replica_count = meta_replica_count_.value_or(config.meta_replica_count);
+  }
   for (const auto& apply_change : changes_) apply_change(config);
   if (is_new) config.cluster_id = GenerateClusterId();
   if (!is_new && config.shard_count != current.shard_count) {
     return RefuseChange("--shards", config.shard_count, current.shard_count);
   }
+  if (!is_new && config.feature_level != current.feature_level) {
+    return Status(pb::INVALID_ARGUMENT,
+                  fmt::format("--feature-level {}: the cluster was created with {}; use `firn upgrade finalize`",
+                              config.feature_level, current.feature_level));
+  }
+  if (meta_replica_count_) {
+    // Only the running cluster knows its level.
+    const auto is_meta_node = [](const NodeConfig& node) { return node.role == kMetaRole && !node.is_removed; };
+    const size_t node_count = is_new ? SIZE_MAX : std::ranges::count_if(current.nodes, is_meta_node);
+    FIRN_RETURN_IF_ERROR(CheckMetaReplicaCount(*meta_replica_count_, kFiveVotersLevel, node_count));
+  }
   for (const NodeCountOption& option : kNodeCountOptions) {
+    const uint32_t default_count = option.role == kMetaRole ? config.meta_replica_count : option.default_count;
     const std::optional<uint32_t> count = node_counts_.at(option.role);
     const size_t current_count = GetNodesWithRole(current, option.role).size();
     if (!is_new && count && *count != current_count) return RefuseChange(option.name, *count, current_count);
-    for (uint32_t index = 0; is_new && index < count.value_or(option.default_count); ++index) {
+    for (uint32_t index = 0; is_new && index < count.value_or(default_count); ++index) {
       config.nodes.push_back({.id = static_cast<NodeId>(config.nodes.size() + 1),
                               .name = fmt::format("{}-{}", GetRoleName(option.role), index),
                               .role = option.role});

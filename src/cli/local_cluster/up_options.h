@@ -23,6 +23,8 @@ class UpOptions {
   Result<ClusterConfig> BuildConfig(const ClusterConfig& current) const;
 
   std::optional<uint32_t> GetMountCount() const { return mount_count_; }
+  // On an existing cluster it changes the cluster map, and not the configuration.
+  std::optional<uint32_t> GetMetaReplicaCount() const { return meta_replica_count_; }
 
  private:
   template <typename Value>
@@ -32,6 +34,7 @@ class UpOptions {
                 const std::string& description);
 
   std::optional<uint32_t> mount_count_;
+  std::optional<uint32_t> meta_replica_count_;
   std::map<Role, std::optional<uint32_t>> node_counts_;
   std::vector<std::function<void(ClusterConfig&)>> changes_;
 };

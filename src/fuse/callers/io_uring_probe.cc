@@ -5,7 +5,6 @@
 #include <linux/io_uring.h>
 #include <poll.h>
 #include <sys/mman.h>
-#include <sys/mount.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -22,6 +21,7 @@
 
 #include "runtime/kernel_version.h"
 #include "runtime/local_file.h"
+#include "runtime/mount_calls.h"
 
 namespace firn {
 namespace {
@@ -82,13 +82,13 @@ void ServeRequests(int device) {
 
 // Returns the descriptor of a detached mount whose root is a regular file, or -1.
 int MountFile(int device) {
-  const int context = fsopen("fuse", 0);
+  const int context = OpenFileSystemContext("fuse", 0);
   const std::array<std::pair<const char*, std::string>, 4> options = {{{"fd", std::to_string(device)},
                                                                        {"rootmode", fmt::format("{:o}", S_IFREG)},
                                                                        {"user_id", std::to_string(getuid())},
                                                                        {"group_id", std::to_string(getgid())}}};
-  for (const auto& [key, value] : options) fsconfig(context, FSCONFIG_SET_STRING, key, value.c_str(), 0);
-  return fsconfig(context, FSCONFIG_CMD_CREATE, nullptr, nullptr, 0) == 0 ? fsmount(context, 0, 0) : -1;
+  for (const auto& [key, value] : options) ConfigureFileSystem(context, FSCONFIG_SET_STRING, key, value.c_str());
+  return ConfigureFileSystem(context, FSCONFIG_CMD_CREATE) == 0 ? CreateDetachedMount(context, 0) : -1;
 }
 
 // Reads at offset -1. Leaves `buffer` unchanged after a failure.

@@ -1,7 +1,6 @@
 #include "fuse/kernel/abort_watchdog.h"
 
 #include <fcntl.h>
-#include <sys/mount.h>
 #include <sys/prctl.h>
 #include <sys/stat.h>
 #include <sys/wait.h>
@@ -13,6 +12,7 @@
 
 #include "common/result.h"
 #include "runtime/local_file.h"
+#include "runtime/mount_calls.h"
 
 namespace firn {
 namespace {
@@ -25,9 +25,9 @@ Result<UniqueDescriptor> OpenAbortFile(const std::filesystem::path& mount_point)
   const std::string path = "/sys/fs/fuse/connections/" + name;
   if (const int file = open(path.c_str(), O_WRONLY | O_CLOEXEC); file >= 0) return UniqueDescriptor(file);
   const Status error = MakeErrnoStatus(errno, path);
-  const UniqueDescriptor context(fsopen("fusectl", FSOPEN_CLOEXEC));
-  if (fsconfig(context.Get(), FSCONFIG_CMD_CREATE, nullptr, nullptr, 0) != 0) return error;
-  const UniqueDescriptor root(fsmount(context.Get(), FSMOUNT_CLOEXEC, 0));
+  const UniqueDescriptor context(OpenFileSystemContext("fusectl", FSOPEN_CLOEXEC));
+  if (ConfigureFileSystem(context.Get(), FSCONFIG_CMD_CREATE) != 0) return error;
+  const UniqueDescriptor root(CreateDetachedMount(context.Get(), FSMOUNT_CLOEXEC));
   if (const int file = openat(root.Get(), name.c_str(), O_WRONLY | O_CLOEXEC); file >= 0) return UniqueDescriptor(file);
   return error;
 }

@@ -4,6 +4,9 @@
 
 #include "cluster/map_client.h"
 #include "cluster/map_methods.h"
+#include "cluster/meta_methods.h"
+#include "cluster/upgrade_methods.h"
+#include "meta/membership/level_planner.h"
 #include "meta/membership/operator_changes.h"
 
 namespace firn::meta {
@@ -32,6 +35,7 @@ Task<Result<pb::GetClusterMapResponse>> MapLeader::HandleHeartbeat(const CallCon
                                                                    pb::Heartbeat& heartbeat) {
   const uint64_t known_version = heartbeat.map_version();
   contacts_[context.node] = {std::move(heartbeat), GetNow()};
+  heartbeat_arrived_.NotifyAll();
   if (known_version >= map_->version()) {
     co_await map_applied_.Wait(GetNow() + (IsSettled(*map_) ? kIdleInterval : kChangeInterval));
   }
@@ -44,6 +48,38 @@ Task<Result<pb::ClusterMap>> MapLeader::ChangeCluster(const CallContext& /*conte
                                                       pb::ChangeClusterRequest& request) {
   FIRN_CO_RETURN_IF_ERROR(co_await UpdateMap(request));
   co_return *map_;
+}
+
+Task<Result<pb::UpgradeStatus>> MapLeader::UpgradeCluster(const CallContext& /*context*/, pb::UpgradeRequest& request) {
+  FIRN_CO_RETURN_IF_ERROR(co_await UpdateMap({}));
+  const TimePoint start_time = GetNow();
+  map_applied_.NotifyAll();  // Ends the long polls, so each node sends its next heartbeat now.
+  const pb::Empty list_request;
+  std::vector<Task<Result<pb::ClientList>>> calls;
+  for (ShardId shard = kFirstShard; shard <= map_->open_shard_count(); ++shard)
+    calls.push_back(
+        router_.Call(shard, methods::kListClients, list_request, start_time + methods::kLevelSurveyTimeout));
+  const std::vector<Result<pb::ClientList>> clients = co_await WhenAll(std::move(calls));
+  const ClusterHealth health = co_await CollectFreshHeartbeats(start_time);
+  pb::UpgradeStatus status = AssessLevels(*map_, health, clients);
+  if (request.finalizes()) FIRN_CO_RETURN_IF_ERROR(co_await UpdateMap({}, status.highest_common_level()));
+  status.set_required_feature_level(GetRequiredFeatureLevel(*map_));
+  co_return status;
+}
+
+Task<ClusterHealth> MapLeader::CollectFreshHeartbeats(TimePoint start_time) {
+  const auto has_reported = [&](NodeId node) {
+    return contacts_.contains(node) && contacts_.at(node).time > start_time;
+  };
+  const auto is_awaited = [&](const pb::MapNode& node) {
+    return node.state() != pb::NODE_REMOVED && !has_reported(node.id());
+  };
+  while (std::ranges::any_of(map_->nodes(), is_awaited)) {
+    if (!co_await heartbeat_arrived_.Wait(start_time + methods::kLevelSurveyTimeout)) break;
+  }
+  ClusterHealth health = AssessHealth();
+  std::erase_if(health.heartbeats, [&](const auto& entry) { return !has_reported(entry.first); });
+  co_return health;
 }
 
 // Silence counts from the start of this term, so a failover or a restart of the whole cluster declares no node dead.
@@ -63,7 +99,7 @@ ClusterHealth MapLeader::AssessHealth() const {
   return health;
 }
 
-Task<Status> MapLeader::UpdateMap(const pb::ChangeClusterRequest& change) {
+Task<Status> MapLeader::UpdateMap(const pb::ChangeClusterRequest& change, FeatureLevel required_level) {
   FIRN_CO_RETURN_IF_ERROR(co_await RecoverNewerMap());
   while (map_->version() < proposed_version_ || !replica_.HasReadLease()) {
     if (map_->version() < proposed_version_) co_await map_applied_.Wait();
@@ -79,6 +115,8 @@ Task<Status> MapLeader::UpdateMap(const pb::ChangeClusterRequest& change) {
   const bool may_balance = map_->version() > 0 || change.change_case() != change.CHANGE_NOT_SET;
   PlanReplicas(health, may_balance, next);
   PlanStorage(health, next);
+  PlanFeatureLevel(health, next);
+  if (required_level > GetRequiredFeatureLevel(next)) next.set_required_feature_level(required_level);
   next.set_version(map_->version());
   if (next.SerializeAsString() == map_->SerializeAsString()) co_return Status();
 

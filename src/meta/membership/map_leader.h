@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "cluster/shard_router.h"
 #include "io/task_scope.h"
 #include "meta/membership/planner.h"
 #include "raft/replica.h"
@@ -16,6 +17,7 @@ class MapLeader {
 
   Task<Result<pb::GetClusterMapResponse>> HandleHeartbeat(const CallContext& context, pb::Heartbeat& heartbeat);
   Task<Result<pb::ClusterMap>> ChangeCluster(const CallContext& context, pb::ChangeClusterRequest& request);
+  Task<Result<pb::UpgradeStatus>> UpgradeCluster(const CallContext& context, pb::UpgradeRequest& request);
   void HandleAppliedMap(SharedMap map);
 
   TaskScope& GetTasks() { return tasks_; }
@@ -27,8 +29,10 @@ class MapLeader {
   };
 
   ClusterHealth AssessHealth() const;
-  // Applies `change` and then the planner to the latest map, and commits the result if it differs.
-  Task<Status> UpdateMap(const pb::ChangeClusterRequest& change);
+  // Has only the nodes that report after `start_time`: an earlier heartbeat may be from a program that was replaced.
+  Task<ClusterHealth> CollectFreshHeartbeats(TimePoint start_time);
+  // Applies `change`, `required_level` and then the planner to the latest map, and commits the result if it differs.
+  Task<Status> UpdateMap(const pb::ChangeClusterRequest& change, FeatureLevel required_level = kFirstFeatureLevel);
   Task<Status> RecoverNewerMap();
   Task<Status> CommitMap(const pb::ClusterMap& map);
   Task<> RunPlanner();
@@ -36,11 +40,13 @@ class MapLeader {
   const ClusterConfig& config_;
   Network& network_;
   raft::Replica& replica_;
+  ShardRouter router_{network_, config_};
   SharedMap map_;
   uint64_t proposed_version_ = 0;
   std::map<NodeId, Contact> contacts_;
   std::map<NodeId, TimePoint> first_seen_times_;  // When this leader first had the node in its map.
   Notifier map_applied_;
+  Notifier heartbeat_arrived_;
   TaskScope tasks_;
 };
 

@@ -38,6 +38,7 @@ Status AddNode(const pb::MapNode& request, pb::ClusterMap& map) {
     return MakeError("{} exists with role {} and domain \"{}\"", node->name(),
                      GetRoleName(static_cast<Role>(node->role())), node->domain());
   }
+  if (node->address() != request.address()) node->set_has_moved(true);
   node->set_address(request.address());
   return {};
 }
@@ -48,6 +49,7 @@ size_t CountVoters(const pb::GroupPlacement& group) {
 }
 
 size_t GetCopyCount(const pb::ClusterMap& map, Role role) {
+  if (role == kMetaRole && GetMetaReplicaCount(map) > kReplicaCount) return GetMetaReplicaCount(map);
   if (role == kMetaRole) return CountVoters(std::ranges::max(map.groups(), {}, CountVoters));
   if (role == kDataRole) return std::min<size_t>(kReplicaCount, map.chunk_placements().rbegin()->nodes_size());
   return role == kArchiveRole ? std::min<size_t>(kArchiveCopyCount, map.archive_nodes_size()) : 0;
@@ -94,7 +96,7 @@ Status AddShards(uint32_t shard_count, const ClusterHealth& health, pb::ClusterM
   if (shard_count <= GetShardCount(map)) return {};
   if (shard_count > kMaxAddedShardId) return MakeError("shard count {} exceeds {}", shard_count, kMaxAddedShardId);
   std::vector<NodeId> nodes = health.ListTargets(map, kMetaRole);
-  const size_t voter_count = GetCopyCount(map, kMetaRole);
+  const size_t voter_count = std::min<size_t>(GetCopyCount(map, kMetaRole), GetMetaReplicaCount(map));
   if (nodes.size() < voter_count) {
     return {pb::UNAVAILABLE,
             fmt::format("a new shard needs {} active metadata nodes, and {} are reporting", voter_count, nodes.size())};
@@ -113,11 +115,23 @@ Status AddShards(uint32_t shard_count, const ClusterHealth& health, pb::ClusterM
   return {};
 }
 
+Status SetMetaReplicaCount(uint32_t count, pb::ClusterMap& map) {
+  if (count == GetMetaReplicaCount(map)) return {};
+  const auto is_active = [](const pb::MapNode& node) {
+    return node.role() == kMetaRole && node.state() == pb::NODE_ACTIVE;
+  };
+  FIRN_RETURN_IF_ERROR(
+      CheckMetaReplicaCount(count, GetFeatureLevel(map), std::ranges::count_if(map.nodes(), is_active)));
+  map.set_meta_replica_count(count);
+  return {};
+}
+
 }  // namespace
 
 Status ApplyOperatorChange(const pb::ChangeClusterRequest& request, const ClusterHealth& health, pb::ClusterMap& map) {
   if (request.has_add_node()) return AddNode(request.add_node(), map);
   if (request.has_set_node_state()) return SetNodeState(request.set_node_state(), map);
+  if (request.has_meta_replica_count()) return SetMetaReplicaCount(request.meta_replica_count(), map);
   return AddShards(request.shard_count(), health, map);
 }
 

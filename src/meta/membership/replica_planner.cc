@@ -10,7 +10,6 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
-#include "cluster/placement.h"
 #include "meta/membership/planner.h"
 
 namespace firn::meta {
@@ -42,6 +41,7 @@ class ReplicaPlanner {
     // The nodes may be on the wrong disks. After a move, its source would delete the replica on its right disk too.
     if (std::ranges::any_of(leaders_, [](const auto* leader) { return leader && leader->is_halted(); })) return;
     for (ShardId id = 0; id < leaders_.size(); ++id) AdvanceMove(id);
+    for (ShardId id = 0; id < leaders_.size(); ++id) RemoveSurplusVoter(id);
     while (const std::optional<Move> move = ChooseMove()) StartMove(*move);
     if (may_balance_ && std::ranges::none_of(map_.groups(), &pb::GroupPlacement::is_changing)) BalanceLeaders(map_);
   }
@@ -108,6 +108,38 @@ class ReplicaPlanner {
     group.set_epoch(map_.version());
   }
 
+  // After meta_replica_count was lowered. It is a move without a target, so it begins with step 2.
+  void RemoveSurplusVoter(ShardId id) {
+    pb::GroupPlacement& group = GetGroup(id);
+    const std::vector<NodeId> voters(group.voters().begin(), group.voters().end());
+    if (leaders_[id] == nullptr) return;
+    if (group.is_changing()) return RedirectRemoval(id);
+    if (voters.size() <= GetMetaReplicaCount(map_)) return;
+    std::map<NodeId, int> replica_counts = CountReplicas(map_);
+    const NodeId source = std::ranges::max(voters, {}, [&](NodeId node) {
+      return std::tuple(!IsCurrent(id, node), health_.IsLeaving(map_, node), CountDomainConflicts(map_, node, voters),
+                        replica_counts[node], node);
+    });
+    spdlog::info("shard {}: removing the replica on node {}", id, source);
+    Erase(*group.mutable_voters(), source);
+    group.add_extra_hosts(source);
+    group.set_is_changing(true);
+    group.set_epoch(map_.version());
+  }
+
+  // The leader never removes a live voter of five while two others are down, so a silent one must leave instead.
+  void RedirectRemoval(ShardId id) {
+    pb::GroupPlacement& group = GetGroup(id);
+    if (group.voters_size() != 4 || group.pending_target() != 0) return;
+    const auto is_silent = [this](NodeId node) { return !health_.IsLive(node); };
+    const auto source = std::ranges::find_if(*group.mutable_extra_hosts(), [&](NodeId node) {
+      return IsCurrent(id, node) && Contains(leaders_[id]->membership().voters(), node);
+    });
+    if (source == group.mutable_extra_hosts()->end() || std::ranges::count_if(group.voters(), is_silent) < 2) return;
+    std::iter_swap(source, std::ranges::find_if(*group.mutable_voters(), is_silent));
+    group.set_epoch(map_.version());
+  }
+
   bool HasCommittedVoters(ShardId id) {
     const pb::ReplicaStatus* leader = leaders_[id];
     return leader != nullptr && leader->is_membership_committed() &&
@@ -115,11 +147,14 @@ class ReplicaPlanner {
            std::ranges::is_permutation(leader->membership().voters(), GetGroup(id).voters());
   }
 
+  bool IsCurrent(ShardId id, NodeId node) const {
+    const auto replica = replicas_.find({id, node});
+    return replica != replicas_.end() && replica->second->is_current();
+  }
+
   bool AreVotersCurrent(ShardId id, NodeId ignored_node = 0) {
-    return std::ranges::all_of(GetGroup(id).voters(), [&](NodeId node) {
-      const auto replica = replicas_.find({id, node});
-      return node == ignored_node || (replica != replicas_.end() && replica->second->is_current());
-    });
+    return std::ranges::all_of(GetGroup(id).voters(),
+                               [&](NodeId node) { return node == ignored_node || IsCurrent(id, node); });
   }
 
   std::optional<Move> ChooseMove() {
@@ -140,7 +175,7 @@ class ReplicaPlanner {
       // A group grows only once it has no voter to replace, which may need the same target.
       const bool has_leaving_voter =
           std::ranges::any_of(sources, [this](NodeId node) { return health_.IsLeaving(map_, node); });
-      if (sources.size() < kReplicaCount && may_balance_ && !has_leaving_voter) sources.push_back(0);
+      if (sources.size() < GetMetaReplicaCount(map_) && may_balance_ && !has_leaving_voter) sources.push_back(0);
       for (NodeId source : sources) {
         const std::optional<Move> move = FindMove(id, source);
         // A busy target is awaited, since a worse one would need a second move.

@@ -90,6 +90,20 @@ Task<Result<pb::ShardStatus>> InspectionService::GetShardStatus(const CallContex
 }
 
 // The cursor is the first key of the page.
+Task<Result<pb::ClientList>> InspectionService::ListClients(const CallContext& /*context*/,
+                                                            const pb::Empty& /*request*/) {
+  FIRN_CO_RETURN_IF_ERROR(co_await core_.ConfirmLeadership());
+  pb::ClientList list;
+  for (const auto& [id, session] : core_.GetStoredSessions().GetSessions()) {
+    pb::ClientList::Client& client = *list.add_clients();
+    client.set_id(session.record.client_id());
+    client.set_name(session.record.client_name());
+    client.set_highest_feature_level(std::max(session.record.highest_feature_level(), kFirstFeatureLevel));
+  }
+  std::ranges::sort(*list.mutable_clients(), {}, &pb::ClientList::Client::id);
+  co_return list;
+}
+
 Task<Result<pb::ScanShardResponse>> InspectionService::ScanShard(const CallContext& /*context*/,
                                                                  const pb::ScanShardRequest& request) {
   FIRN_CO_RETURN_IF_ERROR(co_await core_.ConfirmLeadership());

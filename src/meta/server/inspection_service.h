@@ -12,6 +12,7 @@ class InspectionService {
       : core_(core), coordinator_(coordinator), tiering_(tiering) {}
 
   Task<Result<pb::ShardStatus>> GetShardStatus(const CallContext& context, const pb::Empty& request);
+  Task<Result<pb::ClientList>> ListClients(const CallContext& context, const pb::Empty& request);
   Task<Result<pb::ScanShardResponse>> ScanShard(const CallContext& context, const pb::ScanShardRequest& request);
   Task<Result<pb::GetInodeResponse>> GetLayout(const CallContext& context, const pb::GetLayoutRequest& request);
 

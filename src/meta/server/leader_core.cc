@@ -123,7 +123,9 @@ Task<Result<LeaderCore::Applied>> LeaderCore::Propose(pb::Command& command, Time
     const TimePoint caller_deadline = GetCallerDeadline(command);
     if (GetNow() >= caller_deadline) co_return Status(pb::UNAVAILABLE, "the request's deadline has passed");
     command.set_time(GetWallTime());
-    command.set_version(pb::CommandVersion_MAX);
+    // This node's map may be older than that of an earlier leader.
+    const FeatureLevel level = GetFeatureLevel(resources_.router.GetMap());
+    command.set_version(std::max(GetLevelFormats(level).command_version, GetState().header().command_version()));
     const Result<uint64_t> index = resources_.replica.Propose(command.SerializeAsString());
     if (!index.ok()) co_return index.status();
     Proposal& proposal = proposals_[*index];

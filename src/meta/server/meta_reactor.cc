@@ -67,6 +67,7 @@ void MetaReactor::RegisterMapMethods() {
   });
   dispatcher.Register(methods::kHeartbeat, &MapLeader::HandleHeartbeat);
   dispatcher.Register(methods::kChangeCluster, &MapLeader::ChangeCluster);
+  dispatcher.Register(methods::kUpgradeCluster, &MapLeader::UpgradeCluster);
 }
 
 template <typename Component, typename Selector>
@@ -152,6 +153,7 @@ void MetaReactor::RegisterMethods() {
 
   auto inspection = MakeDispatcher<InspectionService>(&Leader::inspection);
   inspection.Register(methods::kGetShardStatus, &InspectionService::GetShardStatus);
+  inspection.Register(methods::kListClients, &InspectionService::ListClients);
   inspection.Register(methods::kScanShard, &InspectionService::ScanShard);
   inspection.Register(methods::kGetLayout, &InspectionService::GetLayout);
 

@@ -53,7 +53,8 @@ Shard::Shard(const Environment& environment, Network& network, ShardRouter& rout
 
 Status Shard::CheckFormatVersion() const {
   const ShardState& state = state_machine_.GetState();
-  if (state.header().format_version() == kShardFormatVersion) return {};
+  if (state.header().format_version() == kShardFormatVersion)
+    return CheckCommandVersionIsSupported(state.header().command_version(), fmt::format("shard {}", state.shard()));
   return {pb::NOT_SUPPORTED, fmt::format("shard {} has format version {}; this program reads version {}", state.shard(),
                                          state.header().format_version(), kShardFormatVersion)};
 }
@@ -65,6 +66,8 @@ Result<Leader*> Shard::GetLeader() {
 
 void Shard::Apply(uint64_t index, std::string_view command_bytes, WriteBatch& batch) {
   auto command = ParseStored<pb::Command>(command_bytes);
+  if (const Status status = CheckCommandVersionIsSupported(command.version(), "a log entry"); !status.ok())
+    AbortProcess(status.message());
   ShardStateMachine::Outcome outcome = state_machine_.Apply(index, command, batch);
   if (!leader_) return;
   if (outcome.is_reloaded) {

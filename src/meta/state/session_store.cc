@@ -40,6 +40,7 @@ void SessionStore::Open(const pb::OpenSessionRequest& request) {
   record.set_client_id(request.client_id());
   record.set_client_name(request.client_name());
   record.set_client_scope(request.client_scope());
+  record.set_highest_feature_level(request.highest_feature_level());
   if (request.session_lease_ms() != 0) record.mutable_times()->set_session_lease_ms(request.session_lease_ms());
   record.set_open_request_id(request.request_id());
   const uint64_t session_id = MakeSessionId(state_, state_.entry_index());

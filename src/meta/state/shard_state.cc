@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "common/reclamation.h"
+#include "common/versions.h"
 #include "meta/state/inode_encoding.h"
 #include "meta/state/lease_keys.h"
 #include "meta/state/pins.h"
@@ -90,6 +91,8 @@ void ShardState::BeginEntry(uint64_t index, WallTime time, pb::CommandVersion ve
   entry_index_ = index;
   entry_time_ = time;
   entry_version_ = version;
+  if (version > std::max(header_.command_version(), GetLevelFormats(kFirstFeatureLevel).command_version))
+    mutable_uncounted_header().set_command_version(version);
   extent_budget_ = kExtentBudget;
   effects_.changed_leases.reserve(kTypicalChangedLeaseCount);
 }

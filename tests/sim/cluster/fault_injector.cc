@@ -56,6 +56,11 @@ void FaultInjector::Start() {
   }
   enabled_faults_.push_back(random_.Choose(faults));
   std::ranges::copy_if(faults, std::back_inserter(enabled_faults_), [this](Fault) { return random_.Draw(0.5); });
+  // With membership changes, a group may have fewer voters.
+  if (profile == FaultProfile::kSingle && context_.scenario.config.meta_replica_count == 5 &&
+      context_.scenario.mean_change_interval == 0s) {
+    enabled_faults_.insert(enabled_faults_.end(), enabled_faults_.size(), &Self::FailTwoMetaServers);
+  }
   faults_.Spawn(TakeDiskImages());
   faults_.Spawn(profile == FaultProfile::kSingle ? InjectSequentially() : InjectConcurrently());
 }
@@ -163,6 +168,29 @@ Task<> FaultInjector::CrashManyServers() {
     LogFault("power loss", *server);
     server->Crash(random_.ChooseOneOf({UnsyncedFate::kDropped, UnsyncedFate::kRandom}));
     if (random_.Draw(0.2)) outages.Spawn(KeepDown(*server));
+  }
+  co_await outages.WaitUntilAtMost(0);
+}
+
+Task<> FaultInjector::FailTwoMetaServers() {
+  std::vector<NodeId> nodes = GetNodesWithRole(context_.scenario.config, kMetaRole);
+  TaskScope outages;
+  for (int count = 0; count < 2; ++count) {
+    Process& server = world_.GetNode(random_.Choose(nodes));
+    std::erase(nodes, server.GetNodeId());
+    if (random_.Draw(0.25)) {
+      outages.Spawn(KeepPaused(server, DrawDuration()));
+    } else if (random_.Draw(0.25)) {
+      LogFault("isolation", server);
+      outages.Spawn(KeepBlocked({&server}, ListProcesses(), /*is_one_way=*/false));
+    } else {
+      const bool keeps_disk = random_.Draw(0.3);
+      LogFault(keeps_disk ? "power loss" : "wiped or rolled-back disk", server);
+      server.Crash();
+      if (!keeps_disk) server.GetDisk().RestoreImage(random_.Draw(0.5) ? DiskImage() : images_[server.GetNodeId()]);
+      outages.Spawn(KeepDown(server));
+    }
+    if (count == 0 && random_.Draw(0.5)) co_await WaitForMessage();
   }
   co_await outages.WaitUntilAtMost(0);
 }

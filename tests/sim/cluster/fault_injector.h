@@ -67,6 +67,7 @@ class FaultInjector {
 
   Task<> CrashServer();
   Task<> CrashManyServers();
+  Task<> FailTwoMetaServers();
   Task<> PauseServer();
   Task<> IsolateServer();
   Task<> SlowDownServer();

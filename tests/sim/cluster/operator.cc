@@ -38,6 +38,8 @@ pb::ChangeClusterRequest Operator::DrawChange() {
   if (std::cmp_less(map.nodes_size(), scenario_.config.nodes.size()) && random.Draw(0.7)) {
     const NodeConfig& node = scenario_.config.nodes[map.nodes_size()];
     *request.mutable_add_node() = ToMapNode(node);
+  } else if (GetNodesWithRole(map, kMetaRole).size() >= 5 && random.Draw(0.25)) {
+    request.set_meta_replica_count(GetMetaReplicaCount(map) == 5 ? 3 : 5);
   } else if (random.Draw(0.2)) {
     request.set_shard_count(std::min(GetShardCount(map) + 1, scenario_.max_shard_count));
   } else {
@@ -56,6 +58,11 @@ std::string Operator::DescribeUnfinishedChanges() {
   const SharedMap map = maps.GetSharedMap();
   AdoptMap(process_.GetNetwork(), map);
   if (!IsSettled(*map)) return "the map is not settled: " + map->ShortDebugString();
+  for (const pb::GroupPlacement& group : map->groups()) {
+    const bool is_count_reachable = GetMetaReplicaCount(*map) == 5 || group.voters_size() > 3;
+    if (is_count_reachable && std::cmp_not_equal(group.voters_size(), GetMetaReplicaCount(*map)))
+      return "a group has another number of voters in " + map->ShortDebugString();
+  }
   for (const pb::MapNode& node : map->nodes()) {
     if (node.state() != pb::NODE_ACTIVE && HoldsData(*map, node.id()))
       return fmt::format("{} is not drained in {}", node.name(), map->ShortDebugString());

@@ -8,7 +8,8 @@
 namespace firn::sim {
 
 // Changes the membership at random while the load and the faults run: adds the scenario's further nodes and shards,
-// and drains, undrains and removes nodes. It uses a metadata node's role, from a process that no fault touches.
+// drains, undrains and removes nodes, and switches between three and five voters. It uses a metadata node's role, from
+// a process that no fault touches.
 class Operator {
  public:
   Operator(World& world, const Scenario& scenario);

@@ -3,7 +3,9 @@
 #include <array>
 #include <tuple>
 
+#include "cluster/cluster_map.h"
 #include "cluster/config_file.h"
+#include "cluster/placement.h"
 #include "common/clock_drift.h"
 
 namespace firn::sim {
@@ -13,7 +15,7 @@ namespace {
 constexpr int64_t kMaxDrift = 500;
 
 ClusterConfig DrawConfig(Random& random) {
-  ClusterConfig config = MakeClusterConfig({.meta_count = random.ChooseOneOf({1U, 3U, 3U, 3U, 3U, 3U, 3U, 4U}),
+  ClusterConfig config = MakeClusterConfig({.meta_count = random.ChooseOneOf({1U, 3U, 3U, 3U, 3U, 3U, 3U, 4U, 5U, 6U}),
                                             .data_count = random.ChooseOneOf({3U, 3U, 4U}),
                                             .archive_count = 2,
                                             .mover_count = random.ChooseOneOf({1U, 2U, 2U, 3U}),
@@ -33,6 +35,10 @@ ClusterConfig DrawConfig(Random& random) {
   // Most files of a run are small, and the data nodes need their share of them.
   config.max_inline_file_size = random.ChooseOneOf({0, 0, 0, 64, 3000, 8192});
   config.inline_data_capacity = random.ChooseOneOf({16 * kKiB, kGiB});
+  config.feature_level = random.Draw(0.3) ? kFirstFeatureLevel : GetHighestFeatureLevel();
+  if (CheckMetaReplicaCount(5, config.feature_level, GetNodesWithRole(config, kMetaRole).size()).ok() &&
+      random.Draw(0.8))
+    config.meta_replica_count = 5;
   return config;
 }
 
@@ -189,9 +195,11 @@ ProcessClock DrawClientClock(const Scenario& scenario, Random& random) {
 std::string Scenario::ToString() const {
   constexpr std::array kProfileNames = {"none", "frozen archive", "single", "unlimited"};
   return fmt::format(
-      "faults: {}; {} nodes, {} shards, {} reactors, {} clients with {} workers, lease {} ms, {} ms of load",
-      kProfileNames[static_cast<size_t>(fault_profile)], config.nodes.size(), config.shard_count, meta_reactor_count,
-      client_count, workers_per_client, ToMilliseconds(config.lease_duration), ToMilliseconds(duration));
+      "faults: {}; level {}, {} voters, {} nodes, {} shards, {} reactors, {} clients with {} workers, lease {} ms, {} "
+      "ms of load",
+      kProfileNames[static_cast<size_t>(fault_profile)], config.feature_level, config.meta_replica_count,
+      config.nodes.size(), config.shard_count, meta_reactor_count, client_count, workers_per_client,
+      ToMilliseconds(config.lease_duration), ToMilliseconds(duration));
 }
 
 }  // namespace firn::sim

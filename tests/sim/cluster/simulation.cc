@@ -19,6 +19,7 @@
 #include "sim/cluster/operator.h"
 #include "sim/cluster/promises.h"
 #include "sim/cluster/quota_administrator.h"
+#include "sim/cluster/upgrade_operator.h"
 #include "sim/cluster/violation.h"
 #include "sim/cluster/volume_operator.h"
 
@@ -68,12 +69,14 @@ class Simulation {
     workload_.Start();
     injector_.Start();
     operator_.Start();
+    upgrade_operator_.Start();
     volume_operator_.Start();
     quota_administrator_.Start();
     world_.RunFor(scenario_.duration);
     workload_.Stop();
     injector_.Stop();
     operator_.Stop();
+    upgrade_operator_.Stop();
     volume_operator_.Stop();
     quota_administrator_.Stop();
     if (scenario_.fault_profile == FaultProfile::kUnlimited && world_.GetRandom().Draw(0.3))
@@ -308,6 +311,7 @@ class Simulation {
   Workload workload_{context_};
   FaultInjector injector_{context_, workload_};
   Operator operator_{world_, scenario_};
+  UpgradeOperator upgrade_operator_{world_, scenario_};
   VolumeOperator volume_operator_{world_, scenario_};
   QuotaAdministrator quota_administrator_{context_};
 };

@@ -1,5 +1,6 @@
 """The benchmark as a checked load."""
 
+import contextlib
 import json
 import random
 import signal
@@ -10,6 +11,7 @@ from support.files import KIB, MIB
 from support.processes import is_stopped
 from support.waiting import wait_until
 
+CALL_TIMEOUT_MS = 10_000
 DRIVE_COUNT = 8
 SMALL_DATASET = {"files": 1000, "bytes": 32 * MIB, "directories": 100}
 
@@ -54,3 +56,16 @@ class Campaign:
             return predicate()
 
         wait_until(check_progress, description, timeout=120)
+
+
+@contextlib.contextmanager
+def run_checked_load(cluster, call_timeout_ms=CALL_TIMEOUT_MS):
+    """Runs the main job during a with block, and requires that no call failed or stalled."""
+    campaign = Campaign(cluster, cluster.mounts[:2], rate=300, duration="240s", restore=True, create_size="9KiB")
+    campaign.start_load()
+    yield
+    campaign.stop_load()
+    report = campaign.wait_for_report()
+    assert report["failed_calls"] == []
+    assert report["steps"][0]["slowest_call_ms"] < call_timeout_ms
+    cluster.assert_fsck_passes()

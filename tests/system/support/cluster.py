@@ -49,6 +49,7 @@ class Cluster:
         self.directory = scratch_directory / "cluster"
         self.options = options
         self.mounts = []
+        self.executable_name = "firn"
         # Prepended to the `firn cluster` commands, for example to enter a network namespace.
         self.launcher = []
         # The mounts see their callers, but may not trace them.
@@ -62,7 +63,7 @@ class Cluster:
         self._children = []
 
     def run_firn(self, *arguments, check=True, timeout=200, launcher=(), **subprocess_options):
-        command = [*launcher, self.binary_directory / "firn", *map(str, arguments)]
+        command = [*launcher, self.binary_directory / self.executable_name, *map(str, arguments)]
         result = subprocess.run(
             command, capture_output=True, text=True, errors="backslashreplace", timeout=timeout, **subprocess_options
         )

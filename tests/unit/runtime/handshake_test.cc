@@ -107,9 +107,38 @@ TEST_F(HandshakeTest, RefusesASharedConnectionOfANode) {
   EXPECT_THAT(ExchangeAs({cluster_id, kMetaRole, 2}, {shared_hello}), HasSubstr("only a client may"));
 }
 
-TEST_F(HandshakeTest, RefusesAnotherWireVersion) {
-  EXPECT_THAT(ExchangeAs(client, {EncodeFrame({FrameKind::kHello}, EncodeHello({77, 0, cluster_id}))}),
-              HasSubstr(fmt::format("wire version 77 and the server has wire version {}", kWireVersion)));
+TEST_F(HandshakeTest, AcceptsExactlyTheRangesThatShareAWireVersion) {
+  const auto [lowest, highest] = GetWireVersions();
+  const auto exchange = [this](WireVersionRange versions) {
+    Hello offer = *DecodeHello(hello_payload);
+    offer.wire_versions = versions;
+    return ExchangeAs(client, {EncodeFrame({FrameKind::kHello}, EncodeHello(offer))});
+  };
+  EXPECT_EQ(exchange({highest, highest + 1}), "accepted");
+  EXPECT_EQ(exchange({lowest - 1, lowest}), "accepted");
+  EXPECT_THAT(exchange({76, 77}),
+              HasSubstr(fmt::format("wire versions 76 to 77 and the server has {} to {}", lowest, highest)));
+  EXPECT_THAT(exchange({5, 5}), HasSubstr("wire versions 5 to 5"));
+}
+
+TEST_F(HandshakeTest, OnlyANodeRaisesTheRequiredLevel) {
+  const auto exchange = [this](const Identity& identity, FeatureLevel highest_level, FeatureLevel required_level) {
+    Hello offer = *DecodeHello(hello_payload);
+    offer.highest_level = highest_level;
+    offer.required_level = required_level;
+    return ExchangeAs(identity, {EncodeFrame({FrameKind::kHello}, EncodeHello(offer))});
+  };
+  EXPECT_EQ(exchange(client, 2, 2), "accepted");
+  EXPECT_EQ(exchange(client, 1, 1), "accepted");
+  EXPECT_EQ(exchange({cluster_id, kMetaRole, 2}, 2, 2), "accepted");
+  EXPECT_THAT(exchange(client, 1, 1),
+              HasSubstr("needs feature level 2, and the older program supports levels up to 1"));
+}
+
+TEST_F(HandshakeTest, AcceptsAPeerWithoutX25519) {
+  const Result<Credentials> credentials = LoadCredentials(cluster.Issue(client));
+  ASSERT_TRUE(SSL_CTX_set1_groups_list(credentials->tls.get(), "P-256:P-384"));
+  EXPECT_EQ(Exchange(credentials->tls.get(), {hello}), "accepted");
 }
 
 TEST_F(HandshakeTest, ClosesOnAProtocolViolation) {

@@ -71,6 +71,8 @@ TEST_F(StartupTest, RefusesADirectoryWithAnotherStamp) {
   EXPECT_THAT(lock_after([](auto& config) { config.nodes[0].id = 9; }), HasSubstr("node \"1\""));
   EXPECT_THAT(lock_after([](auto& config) { config.nodes[0].role = kDataRole; }), HasSubstr("role \"meta\""));
   EXPECT_THAT(lock_after([](auto& config) { config.shard_count = 4; }), HasSubstr("shard_count \"8\""));
+  EXPECT_THAT(lock_after([](auto& config) { config.feature_level = 2; }), HasSubstr("feature_level \"1\""));
+  EXPECT_THAT(lock_after([](auto& config) { config.meta_replica_count = 5; }), HasSubstr("meta_replica_count \"3\""));
   EXPECT_THAT(lock_after([](auto& config) { config.nodes.pop_back(); }), HasSubstr("meta_nodes \"1,2\""));
   EXPECT_EQ(lock_after([](auto& config) { config.nodes[0].address = "moved:1"; }), "");
   ASSERT_TRUE(ReplaceLocalFile(options.data_directory / "identity.toml", "format_version = \"5\"").ok());
