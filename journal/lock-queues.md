@@ -86,3 +86,50 @@ at the price of that capability and of errors after 5 s. That was not tried.
 Visible callers now start a probe too, once their estimate exceeds 3 s. A probe that may not open a handle walks the path that the node table knows, and checks with `fstatfs`
 that it has reached the right node. One that fails corrects nothing. The tests are `test_series_of_idle_threads_is_not_taken_for_a_queue` and
 `test_hidden_callers_queue_without_capability`.
+
+## One probe instead of the estimate
+
+2027-01-10. The sections above end with three kinds of probe, an estimate from thread ages and call ends, and a search of all threads in `/proc`: 1,586 lines,
+with two bounds still broken. Each fault had been a wrong inference, and each fix another one.
+
+**The wrong belief.** The table under "Callers that all have thread 0" says that a notification cannot reach a file's lock. It can:
+`fuse_reverse_inval_entry` locks the inode and only then checks that it is a directory. So one notification probes any inode, without a path, a capability
+or a request. No document promises that order, so each mount tests it: it holds an `unlink` of a private file for 10 ms, and refuses to start if the probe passes.
+
+**The rule.** A lock gets a probe each second while slow requests hold it. The start of the last probe that has passed bounds every waiter's age.
+
+| Option | Outcome |
+| --- | --- |
+| Fail requests while the probe is older than 5 s. A prototype's slowest of 200 unlinks took 10.4 s | Not built. It fails the whole queue after a failover of 6 s, and the calls behind a busy file just when that is free again |
+| Several probes in flight, for a tighter bound than twice the wait | Not built. 56 stalled directories would need about 1,000 threads |
+| After 9 s, the holders share 3 s of requests. Chosen | One rule replaces the limits of 9, 11 and 25 s. In the unit test, 11 threads of 500 ms are never rejected (6 were tested before), and 200 wait at most 21 s |
+
+A lookup does not show its locks. A sampler looks at the running requests every 100 ms, and reads the system call of at most 16 slow lookups, once the mount
+has been slow for 0.5 s. A probe of a directory that only shared lookups hold would make them wait for each other, so those start none.
+A request on the common path costs a push and a pop on a vector, and a lookup in an empty hash map.
+
+The probe of the rename lock used to rename between a real directory and the root, and so held the rename lock while it waited for their queues. It now uses two
+directories that only this kernel knows, whose cached names need no lock.
+
+**The `rename` of 43 s** had two budgets in a row. Its path walk could take 25 s, and the queue of the rename lock then began its own 11 s, plus a request of
+10 s. The wait for that lock also counted as a pause between two calls, which restarted the walk's timer. Now a walk has 17 s, so that one holder's request
+fits after it, and it passes its start time on to the locks that it may wait for next. This is from reading the code; the test passes since.
+
+**A probe cannot see a waiter.** Behind one `write` of 200 MiB it blocks whether or not a `futimens` waits too. Treating the probe as the waiter would make every
+write of over 13 s short, with nobody waiting. So a search remains, but only for a file that has been stalled for 1 s, and only among its own callers' processes.
+It reads neither `wchan` nor the callers' memory.
+
+**`chmod` behind synchronous writes.** Writes that made progress never failed for a `chmod`, so one that could not be restarted broke the bound. Now every waiter
+ends them after 24 s. With dirty mapped pages that still took over 30 s, twice:
+
+1. Each restart dropped the written pages. The mapping filled them again, and the next write waited 0.4 s for that fill. Such files now get no restarts.
+2. Each writeback that timed out for the waiter dropped its pages too, with the same effect: 4 calls left the queue in a second. That drop now follows the waiter.
+
+**Wrong guesses, found by the unit test.** The sampler first counted a mount as slow only if it saw a slow request, and requests of 150 ms hid from every third
+sample: 800 renames took 120 s. And passing the rename lock's age on to the directories' queues gave each directory a new 3 s: ten renames took 28 s. After
+18 s behind the rename lock, all queues are now drained.
+
+**Cost.** A path that needs over 17 s fails, where it had 25 s. Synchronous writers that cannot be restarted get `ETIMEDOUT` if a `chmod` has waited for 24 s. A process
+that has not used a file for a minute, and then calls `fchmod` on it, waits for the running writes.
+
+**Left.** Six files still read `/proc/PID/stack` or `wchan` for other purposes, and three list all processes. `scripts/lint` names them and admits no other.

@@ -33,7 +33,7 @@ All are from reading, unless the row says otherwise.
 | `test_close_succeeds_beside_frequent_stats` failed in 2 of 251 runs on a busy machine, and in 9 of 250 on 11d5863. Probably a lost packet keeps the writer silent for over 1 s | `bug-large-segments-delay-polls.md` |
 | A `chmod` behind five or more `fsync` calls that wait for another mount's buffer gives `EAGAIN`. A writer that is paused for 1.4 s beside such a call gets `ETIMEDOUT` at its close (observed) | |
 | A shard accepts the id of a removed chunk; only the client prevents such a commit. A file that is relinked constantly may never finish its project review | |
-| Calls behind a kernel lock can exceed 30 s if its holders are often paused for over 1 s. The `open` after a create can still fail for a squashed root. A cross-shard `unlink` returns before its quota is freed | |
+| The `open` after a create can still fail for a squashed root. A cross-shard `unlink` returns before its quota is freed | |
 | Cached names after a suspension, `munmap` before Linux 6.16, and one fault near saturation could not be tested | `unsettled-reports.md` |
 | A wiped metadata node took 67 to 204 s to catch up beside bulk work (observed at a load average of 200) | |
 | A restore of a 0.2.0 backup deletes again what 0.2.0 undeleted after it. A restore adds a missing location without regard to failure domains, and nothing separates two copies that are in one. A drain onto too small nodes may wait without a message. An interrupted import may leave a private directory at 0755 | `bug-archive-copies-in-one-domain.md` |
@@ -58,8 +58,8 @@ All are from reading, unless the row says otherwise.
    pages and an attribute check before reads. An independent test found 14 faults there in half an hour, half of them new. The simulator
    checks the recalls, but cannot reach the kernel's part.
 2. **The kernel decides from its cached owner and mode.** The mount refreshes them after another mount's change. That has not run on Linux 6.1.
-3. **The 30 s bound behind the kernel's locks rests on `/proc`.** The mount infers which threads wait, and independent tests have found several
-   wrong inferences; see `bug-calls-behind-file-locks.md`.
+3. **The 30 s bound behind a busy file rests on `/proc`.** A probe measures each lock's queue, but only a search of the file's callers tells a waiter
+   from a writer; see `lock-queues.md`.
 
 The main job had no margin in 0.2.0 (`request-path-variants.md`), and the permission checks add requests to it. Its p99 at 8,000/s was 6 to 10 ms on
 0b18747 and 20 to 173 ms on ca26b5e, where 0.2.0 had 2.4 ms and 2.7 to 3.6 ms; no single fix has been measured. The simulator runs no

@@ -44,6 +44,12 @@ class ExpiringMap {
     if (auto node = index_.extract(key)) entries_.erase(node.mapped());
   }
 
+  // Includes expired entries that have yet to be evicted.
+  template <typename Visitor>
+  void VisitValues(Visitor visit) const {
+    for (const Entry& entry : entries_) visit(entry.value);
+  }
+
   void EvictExpired(size_t max_count) { EvictExpiredAt(GetNow(), max_count); }
 
   void Clear() {

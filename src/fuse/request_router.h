@@ -13,10 +13,4 @@ namespace firn {
 // A process outside the mount's PID namespace has thread id 0, and gets EACCES. See journal/untraceable-callers.md.
 void RouteRequest(fuse_session* session, const fuse_buf& buffer);
 
-// For a request that is not passed to libfuse.
-void ReplyToRawRequest(fuse_session* session, const fuse_in_header& header, int error_number);
-
-// Answers a GETATTR for a directory without asking a shard. The kernel discards the attributes and keeps its own.
-void ReplyWithDiscardedAttributes(fuse_session* session, const fuse_in_header& header);
-
 }  // namespace firn

@@ -30,9 +30,6 @@ THREAD_COUNT = 3
 UNTRACEABLE_DESCRIPTOR_CALL = expect_failure(
     "an untraceable call on a descriptor waits for a whole write", strict=False
 )
-UNTRACEABLE_WRITE_QUEUE = expect_failure(
-    "chmod waits for all queued synchronous writes of untraceable callers", strict=False
-)
 BLOCK = b"y" * (3 * MIB)
 
 
@@ -168,10 +165,10 @@ def test_unlink_does_not_wait_for_writes_from_an_unreachable_mapping(cluster):
         assert calls.wait_for_errnos() == [0, errno.ENOENT, 0]
 
 
-def get_errno_behind_synchronous_writes(cluster, waiter):
+def get_errno_behind_synchronous_writes(cluster, waiter, flags=0):
     path = cluster.mounts[0] / "file"
     with time_calls(cluster) as calls:
-        descriptors = [calls.open_file(path, os.O_CREAT | os.O_WRONLY | os.O_SYNC) for _ in range(150)]
+        descriptors = [calls.open_file(path, os.O_CREAT | os.O_WRONLY | os.O_SYNC | flags) for _ in range(150)]
         with throttle_process(cluster.get_process("meta-0").pid, 0.4, 0.002):
             for descriptor in descriptors:
                 start_call(repeat_call, os.pwrite, descriptor, b"x", 0)
@@ -186,14 +183,17 @@ def test_untraceable_create_ends_behind_synchronous_writes_that_succeed(stopped_
     assert get_errno_behind_synchronous_writes(stopped_cluster, "create") in (0, errno.EAGAIN)
 
 
-@pytest.mark.parametrize("callers", ["traceable", pytest.param("untraceable", marks=UNTRACEABLE_WRITE_QUEUE)])
+@pytest.mark.parametrize("callers", ["traceable", "untraceable"])
 def test_chmod_ends_behind_synchronous_writes_that_succeed(stopped_cluster, callers):
     stopped_cluster.denies_tracing = callers == "untraceable"
     stopped_cluster.start_all()
     assert get_errno_behind_synchronous_writes(stopped_cluster, "chmod") in (0, errno.EAGAIN)
 
 
-@expect_failure("chmod waits for each queued write whose pages a mapping keeps dirty", strict=False)
+def test_chmod_ends_behind_synchronous_writes_that_cannot_be_restarted(cluster):
+    assert get_errno_behind_synchronous_writes(cluster, "chmod", os.O_DIRECT) in (0, errno.EAGAIN)
+
+
 def test_chmod_ends_behind_synchronous_writes_to_dirty_mapped_pages(cluster):
     program = """
 import mmap, os, sys, time

@@ -7,7 +7,7 @@ import time
 import pytest
 
 from support import partition
-from support.marks import expect_failure, requires_root
+from support.marks import requires_root
 from support.timed_calls import time_calls
 from support.waiting import start_call
 
@@ -28,7 +28,6 @@ def repeat_outages(cluster, server, stop_event):
 
 
 @pytest.mark.cluster_options(shards=1, meta_nodes=1, data_nodes=1, movers=1, mounts=1)
-@expect_failure("a rename across directories exceeds 30 s during repeated outages of 8 s", strict=False)
 def test_rename_across_directories_ends_during_repeated_outages(stopped_cluster):
     cluster = stopped_cluster
     partition.create_network_namespace(cluster)

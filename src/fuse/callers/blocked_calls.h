@@ -1,32 +1,28 @@
 #pragma once
 
 #include <filesystem>
-#include <string>
 #include <vector>
 
 #include "fuse/callers/thread_status.h"
 
 namespace firn {
 
-// A thread that sleeps uninterruptibly in a call on the attributes of a file. A wait for a kernel lock looks like that.
+// A thread that sleeps uninterruptibly, as it does while it waits for a kernel lock.
 struct BlockedCall {
   pid_t thread = 0;
   SystemCall call;
-  Fid fid = 0;       // For a call on a descriptor of this mount.
-  std::string name;  // Otherwise, the last component of its path.
+  bool uses_descriptor = false;  // The call needs the lock or the pages of the file of its first argument.
+  Fid fid = 0;                   // That file, if it is on this mount.
 };
 
-enum class WaitKind {
-  kInterruptible,  // As for a FIFO. No wait for a kernel lock is.
-  kPage,
-  kUnknown,
-};
-Task<WaitKind> ReadWaitKind(pid_t thread);
+// Reads the state of `thread`, or with `includes_process` of all threads of its process. Returns nothing if that
+// blocks, as it does during an execve.
+Task<std::vector<BlockedCall>> ListBlockedCalls(pid_t thread, bool includes_process, std::filesystem::path mount_point);
+
+// The process of `thread`, or 0.
+Task<pid_t> FindProcess(pid_t thread);
 
 // The file of this mount to which `thread` is writing, or 0.
 Task<Fid> FindWrittenFile(pid_t thread, std::filesystem::path mount_point);
-
-// Reads the state of each thread in /proc.
-Task<std::vector<BlockedCall>> ListBlockedCalls(std::filesystem::path mount_point);
 
 }  // namespace firn

@@ -17,7 +17,8 @@ constexpr size_t kMaxRequestCount = 4096;
 
 Task<std::optional<std::pair<SystemCall, std::string>>> ReadCallAndPaths(pid_t thread) {
   const SystemCall call = co_await ReadSystemCall(thread);
-  if (call.IsUnknown()) co_return std::nullopt;
+  if (call.number == SystemCall::kRunning) co_return std::nullopt;
+  if (call.IsUnknown()) co_return std::pair(call, std::string());
   const auto read_paths = [thread, call] {
     // Only these have a second path. Other arguments may point to buffers that change.
     const size_t count = call.IsRename() || call.IsLink() ? 4 : 2;
@@ -54,8 +55,9 @@ Task<> PathWalkTimer::TakeSample(pid_t thread, Duration age) {
   start_time_ = GetNow() - age;
 }
 
-void PathWalkTimer::RecordRequest(Fid fid, std::string_view name) {
+void PathWalkTimer::RecordRequest(Fid fid, std::string_view name, Fid last_found_fid) {
   if (!sample_) return;
+  if (sample_->first.IsUnknown() && fid != last_found_fid) return Reset();
   if (++request_counts_[absl::HashOf(fid, name)] > kMaxEqualRequestCount || request_counts_.size() > kMaxRequestCount)
     Reset();
 }

@@ -22,11 +22,13 @@ class PathWalkTimer {
   // Precedes RecordRequest if it is due. The call may have been running for `age`.
   bool IsSampleDue() const;
   Task<> TakeSample(pid_t thread, Duration age);
-  // For a lookup of `name` in `fid`, or without a name for a GETATTR of `fid`.
-  void RecordRequest(Fid fid, std::string_view name);
+  // For a lookup of `name` in `fid`, or without a name for a GETATTR of `fid`. If the mount may not trace the
+  // thread, the walk goes on only in `last_found_fid`, the result of its last lookup.
+  void RecordRequest(Fid fid, std::string_view name, Fid last_found_fid);
   void Reset();
   // kNoDeadline unless a call has been seen twice.
   TimePoint GetStartTime() const { return is_confirmed_ ? start_time_ : kNoDeadline; }
+  bool IsRename() const { return sample_ && sample_->first.IsRename(); }
 
  private:
   TimePoint sample_time_ = GetNow();

@@ -97,6 +97,8 @@ Task<bool> FileHandlers::RestartWriteCall(const Request& request, fuse_file_info
       request.GetInodeLocks().GetContention(fid) < LockContention::kUrgent || restart_count >= kMaxWriteRestartCount) {
     co_return false;
   }
+  // A restart drops the written pages. Their mapping would fill them again, and the next write would wait for that.
+  if (request.GetInodeLocks().HasWritebacks(fid)) co_return false;
   const std::optional<WriteCall> call = co_await ReadWriteCall(thread, /*has_direct_flag=*/false);
   if (!call) co_return false;
   const bool is_first_request = call->length == length || request.GetInodeLocks().IsNewHolder(fid, thread);

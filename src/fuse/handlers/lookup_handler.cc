@@ -20,7 +20,7 @@ Task<> LookupHandler::Lookup(fuse_req_t handle, EntryKey key) {
     co_return request.ReplyErrno(*error_number);
   }
   CallRecord& call = request.GetCall();
-  co_await request.HoldLookupLocks(parent);
+  co_await request.HoldLookupLocks(LockMode::kLookup);
   if (follower_.IsOwnThread(request)) co_return co_await LookupOwnDirectory(request, std::move(key));
   co_await request.ContinuePathWalk(key.second);
 
@@ -44,15 +44,13 @@ Task<> LookupHandler::Lookup(fuse_req_t handle, EntryKey key) {
   }
   if (inode.ok() && S_ISREG(inode->attributes.mode())) {
     const Fid fid = inode->attributes.fid();
-    InodeLockMonitor& inode_locks = request.GetInodeLocks();
-    if (inode_locks.MayBeLocked(fid, call.GetThread())) {
+    if (request.GetInodeLocks().MayBeLocked(fid, call.GetThread())) {
       // The call would be rejected only after its wait for the file's lock.
       if (request.IsRejected()) co_return co_await ReplyError(request, key, pb::UNAVAILABLE);
       if (co_await ShouldBypassInodeLock(request, key, fid))
         co_return replier_.ReplyPlaceholder(request, key, inode->attributes);
       inode->attributes_expiry = inode->name_expiry = {};  // The leases may have been revoked meanwhile.
     }
-    inode_locks.RecordLookup(fid, key, call);
   }
   co_await replier_.ReplyEntry(request, std::move(key), std::move(inode), ReplyKind::kLookup);
 }
@@ -61,7 +59,7 @@ Task<> LookupHandler::Lookup(fuse_req_t handle, EntryKey key) {
 Task<bool> LookupHandler::ShouldBypassInodeLock(Request& request, const EntryKey& key, Fid fid) {
   const SystemCall call = co_await ReadSystemCall(request.GetThread());
   co_return call.IsRemoval() &&
-      co_await request.GetInodeLocks().HasLongQueue(fid, key, request.GetThread(), call.IsRename()) &&
+      co_await request.GetInodeLocks().HasLongQueue(fid, nodes_.GetFid(key.first), call.IsRename()) &&
       !co_await submounts_.MayBeAtOrBelow(key.second);
 }
 

@@ -254,7 +254,6 @@ Task<Status> MappedPageWriter::WritePages(Fid fid, FileHandle file, uint64_t off
   } else {
     spdlog::warn("the writeback of {} bytes at offset {} of FID {:#x} failed: {}", data.size(), offset, fid,
                  status.ToString());
-    page_cache_.RecordFailedWriteBack(fid, offset, data.size());
   }
   co_return status;
 }

@@ -36,7 +36,7 @@ Task<> RemovalHandlers::Apply(Request& request, Change change, absl::FunctionRef
   CallRecord& call = request.GetCall();
   for (const std::optional<EntryKey>& key : {std::optional(change.removed), change.source}) {
     if (const CallRecord::LookupResult* lookup = key ? call.FindLookup(*key) : nullptr)
-      request.EndInodeWait(lookup->fid, /*changes_name=*/true);
+      request.EndInodeWait(lookup->fid);
   }
   if (request.IsRejected()) co_return request.Reply(pb::UNAVAILABLE);
   call.has_removed_name = true;

@@ -2,11 +2,13 @@
 
 #include <sys/types.h>
 
+#include <array>
 #include <memory>
 #include <optional>
 
 #include "client/expiring_map.h"
 #include "client/xattr_snapshot.h"
+#include "common/function.h"
 #include "common/limits.h"
 #include "fuse/callers/group_cache.h"
 #include "fuse/callers/path_walk_timer.h"
@@ -64,6 +66,9 @@ class CallRecord : public std::enable_shared_from_this<CallRecord> {
   const LookupResult& GetLookupBefore(const EntryKey& key) const {
     return last_lookup_.key != key ? last_lookup_ : lookup_of_previous_name_;
   }
+  using Lookups = std::array<const LookupResult*, 2>;
+  // The latest is first.
+  Lookups ListLookups() const { return {&last_lookup_, &lookup_of_previous_name_}; }
   bool HasLookups() const { return last_lookup_.key.first != 0; }
   bool HasLookedUpAllNames(const Change& change) const;
 
@@ -119,8 +124,7 @@ class CallRecord : public std::enable_shared_from_this<CallRecord> {
   int running_request_count = 0;
   TimePoint reply_time;  // Of the latest reply.
   PathWalkTimer path_walk;
-  // The last inspected lookup held an exclusive kernel lock, and no mutation has been admitted since.
-  bool may_hold_exclusive_lock = false;
+  bool is_in_path_walk = false;  // The latest request can be part of one.
   // The thread has sent an unlink, rmdir or rename, which costs a retry if the kernel has cached the name.
   bool has_removed_name = false;
   // An open or chdir that DirectoryFollower has failed with ESTALE, and until when the thread may be retrying it.
@@ -151,6 +155,13 @@ class CallTable {
     std::shared_ptr<CallRecord>& record = records_.Update(thread);
     if (!record) record = std::make_shared<CallRecord>(thread);
     return record;
+  }
+  const CallRecord* FindRecord(pid_t thread) {
+    const std::shared_ptr<CallRecord>* record = records_.Find(thread);
+    return record != nullptr ? record->get() : nullptr;
+  }
+  void VisitRecords(FunctionRef<void(const CallRecord&)> visit) const {
+    records_.VisitValues([&](const std::shared_ptr<CallRecord>& record) { visit(*record); });
   }
 
  private:

@@ -1,70 +1,61 @@
 #include "fuse/kernel/inode_lock_monitor.h"
 
-#include <ranges>
-
 #include <absl/cleanup/cleanup.h>
-
-#include "fuse/callers/thread_status.h"
+#include <absl/container/btree_set.h>
 
 namespace firn {
 namespace {
 
-constexpr Duration kCheckInterval = 50ms;
-// A lock without a request for this long has no queue, and a call that is blocked for less is no waiter.
+constexpr Duration kCheckInterval = 100ms;
+constexpr Duration kProcessSearchInterval = 2s;
+// A lock without a request for this long has no queue.
 constexpr Duration kMinWait = 200ms;
-constexpr Duration kMaxDetectionTime = 2 * (kMinWait + kCheckInterval);
-// A thread may get no CPU between its lookup and its wait for the lock.
-constexpr Duration kLookupRetention = 1s;
+constexpr Duration kStallDuration = 1s;
+// Covers the drain of one queue, after which the file's callers can stall it again.
+constexpr Duration kStallRetention = 3s;
+// A waiter for pages runs between two of them.
+constexpr int kMaxMissCount = 4;
+constexpr Duration kMinClusterWait = 20ms;
 
 // Not all programs repeat a short write, so the holders are disturbed as late as the waiter's own request allows.
 constexpr Duration kUrgentWait = 13s;
 constexpr Duration kMaxWait = 16s;
 // These apply while the holders' requests succeed.
 constexpr Duration kMaxProgressInterval = 3s;
-constexpr Duration kMaxWaitExtension = 8s;
-static_assert(kMaxWait + kMaxWaitExtension < LockQueueMonitor::kMaxWaitBehindFile);
-constexpr Duration kProbeDelay = 3s;
-constexpr Duration kSearchInterval = 3s;
+constexpr Duration kMaxWaitWithProgress = 24s;
 // The descriptors of a file that is renamed through a placeholder keep its old name.
 constexpr Duration kMaxRenameWait = 6s;
 // Beyond this wait in its directory's queue, a removal does not measure its file's.
-constexpr Duration kMaxWaitBeforeProbe = 1s;
+constexpr Duration kMaxWaitBeforeProbe = 2 * LockQueueMonitor::kProbeInterval;
 // For the remaining writebacks of a truncation. No request shows the end of that call.
 constexpr Duration kOverdueHolderDuration = 2s;
 
 }  // namespace
 
-InodeLockMonitor::File& InodeLockMonitor::GetOrCreateFile(Fid fid) {
-  File& file = files_[fid];
+bool InodeLockMonitor::File::IsIdle() const {
+  return request_start_times.empty() && GetNow() - last_end_time >= kMinWait;
+}
+
+void InodeLockMonitor::BeginRequest(const Holder& holder) {
+  File& file = files_[holder.fid];
+  if (file.IsIdle()) file.busy_start_time = GetNow();
+  file.request_start_times.push_back(holder.start_time);
+  file.has_writebacks |= holder.is_writeback;
+  if (holder.thread != 0) file.last_thread = holder.thread;
   if (checker_.GetTaskCount() == 0) checker_.Spawn(CheckFiles());
-  return file;
 }
 
-void InodeLockMonitor::BeginRequest(Fid fid, bool holds_inode_lock) {
-  File& file = GetOrCreateFile(fid);
-  if (file.IsIdle(kMinWait)) file.busy_start_time = GetNow();
-  ++file.request_count;
-  file.inode_request_count += holds_inode_lock ? 1 : 0;
-}
-
-void InodeLockMonitor::EndRequest(Fid fid, pid_t thread, bool holds_inode_lock) {
-  File& file = files_.at(fid);
-  --file.request_count;
+void InodeLockMonitor::EndRequest(const Holder& holder, bool has_failed) {
+  File& file = files_.at(holder.fid);
+  file.request_start_times.erase(std::ranges::find(file.request_start_times, holder.start_time));
   file.last_end_time = GetNow();
-  file.last_thread = thread;
-  if (!holds_inode_lock) return;
-  --file.inode_request_count;
-  file.inode_request_end_time = GetNow();
-  file.last_holder = thread;
+  if (!has_failed && GetNow() - holder.start_time >= kMinClusterWait) file.progress_time = GetNow();
+  if (holder.holds_inode_lock) file.last_holder = holder.thread;
 }
 
 void InodeLockMonitor::RecordOverdueHolder(Fid fid) {
   files_.at(fid).overdue_holder_end = GetNow() + kOverdueHolderDuration;
   UpdateContention(fid, files_.at(fid));
-}
-
-bool InodeLockMonitor::IsNewHolder(Fid fid, pid_t thread) const {
-  return files_.at(fid).last_holder.value_or(thread) != thread;
 }
 
 LockContention InodeLockMonitor::GetContention(Fid fid) const {
@@ -77,258 +68,171 @@ Task<> InodeLockMonitor::WaitUntilOverdue(Fid fid) {
   while (file.contention != LockContention::kOverdue) co_await file.contention_changed.Wait();
 }
 
+Task<> InodeLockMonitor::WaitWhileOverdue(Fid fid) {
+  while (GetContention(fid) == LockContention::kOverdue) co_await files_.at(fid).contention_changed.Wait();
+}
+
 Task<> InodeLockMonitor::WaitUntilWriterIsOverdue(pid_t thread) {
-  const Fid fid = co_await FindWrittenFile(thread, mount_point_);
-  if (fid == 0) co_await SleepUntil(kNoDeadline);
-  BeginRequest(fid, /*holds_inode_lock=*/true);
-  const absl::Cleanup end_request = [&] { EndRequest(fid, thread, /*holds_inode_lock=*/true); };
-  co_await WaitUntilOverdue(fid);
+  const Holder holder = {co_await FindWrittenFile(thread, mount_point_), thread, GetNow(), /*holds_inode_lock=*/true};
+  if (holder.fid == 0) co_await SleepUntil(kNoDeadline);
+  BeginRequest(holder);
+  const absl::Cleanup end_request = [&] { EndRequest(holder, /*has_failed=*/true); };
+  co_await WaitUntilOverdue(holder.fid);
 }
 
 Duration InodeLockMonitor::GetBusyDuration(Fid fid) const {
   const auto file = files_.find(fid);
-  return file == files_.end() || file->second.IsIdle(kMinWait) ? 0s : GetNow() - file->second.busy_start_time;
+  return file == files_.end() || file->second.IsIdle() ? 0s : GetNow() - file->second.busy_start_time;
 }
 
 bool InodeLockMonitor::MayBeLocked(Fid fid, pid_t thread) const {
   const auto position = files_.find(fid);
   if (position == files_.end()) return false;
   const File& file = position->second;
-  return file.request_count > 0 || (file.last_thread != thread && !file.IsIdle(kMinWait) && page_cache_.IsOpen(fid));
+  return !file.request_start_times.empty() || (file.last_thread != thread && !file.IsIdle() && page_cache_.IsOpen(fid));
 }
 
-Task<bool> InodeLockMonitor::IsUnlockedWithin(Fid fid, Duration timeout) {
-  co_return (co_await prober_.StartProbe(fid).TakeUntil(GetNow() + timeout)).value_or(false);
+Task<bool> InodeLockMonitor::HasLongQueue(Fid fid, Fid parent, bool is_rename) {
+  const Duration rename_wait = is_rename ? queues_.GetMaxWait(LockQueueMonitor::kRenameLock) : 0s;
+  if (std::max(queues_.GetMaxWait(parent), rename_wait) > kMaxWaitBeforeProbe) co_return true;
+  co_return !co_await notifier_.ProbeInodeLock(fid, GetNow() + (is_rename ? kMaxRenameWait : kMinWait));
 }
 
-Task<bool> InodeLockMonitor::HasLongQueue(Fid fid, EntryKey key, pid_t thread, bool is_rename) {
-  absl::InlinedVector<Fid, 2> locks = {nodes_.GetFid(key.first)};
-  if (is_rename) locks.push_back(LockQueueMonitor::kRenameLock);
-  const TimePoint start_time = GetNow();
-  const auto has_queue = [&](Fid lock) { return queues_.GetMaxWait(lock, thread, start_time) > kMaxWaitBeforeProbe; };
-  if (std::ranges::any_of(locks, has_queue)) co_return true;
-  prober_.RecordName(fid, key);
-  const bool is_unlocked = co_await IsUnlockedWithin(fid, is_rename ? kMaxRenameWait : kMinWait);
-  if (GetNow() - start_time >= kCheckInterval) {
-    for (const Fid lock : locks) queues_.RecordWaitingHolder(lock, start_time, GetNow());
-  }
-  co_return !is_unlocked;
-}
-
-void InodeLockMonitor::RecordLookup(Fid fid, const EntryKey& key, CallRecord& call) {
-  if ((!page_cache_.IsOpen(fid) && !files_.contains(fid)) || prober_.IsProbe(call.GetThread())) return;
-  if (MayBeLocked(fid, call.GetThread())) {
-    for (const Fid lock : {nodes_.GetFid(key.first), LockQueueMonitor::kRenameLock})
-      queues_.ExpectWaitingHolder(lock, GetNow(), kMaxDetectionTime);
-  }
-  std::list<Waiter>& waiters = GetOrCreateFile(fid).waiters;
-  std::erase_if(waiters, [&](const Waiter& waiter) { return waiter.call.get() == &call; });
-  Waiter& waiter = waiters.emplace_back();
-  waiter.call = call.shared_from_this();
-  waiter.key = key;
-  waiter.parent = nodes_.GetFid(key.first);
-}
-
-std::optional<TimePoint> InodeLockMonitor::EndWait(Fid fid, const CallRecord& call, bool changes_name) {
+TimePoint InodeLockMonitor::EndWait(Fid fid, pid_t thread) {
   const auto file = files_.find(fid);
-  if (file == files_.end()) return std::nullopt;
-  std::list<Waiter>& waiters = file->second.waiters;
-  const auto waiter = std::find_if(waiters.rbegin(), waiters.rend(),
-                                   [&](const Waiter& candidate) { return candidate.call.get() == &call; });
-  if (waiter == waiters.rend()) return std::nullopt;
-  const std::optional<TimePoint> start_time =
-      waiter->urgent_time != kNoDeadline ? std::optional(waiter->start_time) : std::nullopt;
-  if (changes_name) {
-    waiters.erase(std::next(waiter).base());
-  } else {
-    // After the reply, a truncation waits for the file's pages.
-    waiter->urgent_time = waiter->overdue_time = kNoDeadline;
-  }
+  if (file == files_.end()) return kNoDeadline;
+  const auto waiter = file->second.waiters.extract(thread);
+  if (!waiter) return kNoDeadline;
+  if (file->second.waiters.empty()) file->second.directory_wait_start = kNoDeadline;
   UpdateContention(fid, file->second);
-  return start_time;
-}
-
-void InodeLockMonitor::RecordDirectoryLock(Fid directory) {
-  const auto position = probed_directories_.find(directory);
-  if (position != probed_directories_.end()) position->second.lock_time = GetNow();
+  return waiter.mapped().start_time;
 }
 
 Task<> InodeLockMonitor::CheckFiles() {
   while (!files_.empty()) {
     co_await Sleep(kCheckInterval);
-    for (auto file = files_.begin(); file != files_.end();) {
-      if (CheckFile(file->first, file->second)) {
-        ++file;
-      } else {
-        files_.erase(file++);
+    bool has_stalled_file = false;
+    for (auto& [fid, file] : files_) {
+      const auto is_old = [](TimePoint start_time) { return GetNow() - start_time >= kStallDuration; };
+      if (std::ranges::any_of(file.request_start_times, is_old) || queues_.GetProbeAge(fid) >= kStallDuration)
+        file.stall_end = GetNow() + kStallRetention;
+      // A file whose holders fail at once remains stalled for as long as it has a waiter.
+      if (file.contention == LockContention::kOverdue) file.stall_end = std::max(file.stall_end, GetNow() + kMinWait);
+      has_stalled_file |= GetNow() < file.stall_end;
+      if (GetNow() >= file.stall_end) {
+        file.waiters.clear();
+        file.directory_wait_start = kNoDeadline;
       }
+      UpdateContention(fid, file);
     }
+    absl::erase_if(files_, [](const auto& entry) {
+      const File& file = entry.second;
+      return file.IsIdle() && GetNow() >= file.stall_end && file.contention == LockContention::kNone;
+    });
+    if (has_stalled_file && search_.GetTaskCount() == 0) search_.Spawn(SearchForWaiters());
   }
-}
-
-bool InodeLockMonitor::CheckFile(Fid fid, File& file) {
-  const bool is_idle = file.IsIdle(kLookupRetention);
-  std::erase_if(file.waiters, [&](const Waiter& waiter) {
-    return waiter.has_ended || (is_idle && GetNow() - waiter.start_time >= kLookupRetention);
-  });
-  const bool is_busy = GetBusyDuration(fid) >= kMinWait;
-  if (is_busy && GetNow() - std::max(file.name_check_time, file.busy_start_time) >= kLookupRetention) {
-    file.name_check_time = GetNow();
-    const EntryKey* key = kernel_cache_.FindGrantedName(fid);
-    const auto uses_cached_name = [](const Waiter& waiter) { return !waiter.call; };
-    if (key != nullptr && nodes_.IsKnown(key->first) && std::ranges::none_of(file.waiters, uses_cached_name)) {
-      file.waiters.emplace_back().parent = nodes_.GetFid(key->first);
-    }
-  }
-  if (GetBusyDuration(fid) >= kSearchInterval && GetNow() >= next_search_time_ && search_.GetTaskCount() == 0) {
-    search_.Spawn(SearchForWaiters());
-  }
-  for (Waiter& waiter : file.waiters) {
-    if (is_busy && GetNow() - waiter.start_time >= kMinWait && !std::exchange(waiter.is_watched, true))
-      waiter.watcher.Spawn(WatchWaiter(fid, waiter));
-  }
-  UpdateContention(fid, file);
-  return !file.waiters.empty() || !file.IsIdle(kMinWait) || file.contention != LockContention::kNone;
 }
 
 void InodeLockMonitor::UpdateContention(Fid fid, File& file) {
   using enum LockContention;
-  LockContention contention = GetNow() < file.overdue_holder_end ? kOverdue : kNone;
-  for (const Waiter& waiter : file.waiters) {
-    if (waiter.has_ended || waiter.urgent_time == kNoDeadline) continue;
-    const TimePoint now = GetNow();
-    const bool is_progressing = now - file.progress_time < kMaxProgressInterval;
-    contention = std::max(contention, kWaiting);
-    if (now >= waiter.urgent_time) contention = std::max(contention, kUrgent);
-    if (!waiter.has_priority && now - file.progress_time < kRequestTimeout) continue;
-    if (now >= waiter.overdue_time + (is_progressing ? kMaxWaitExtension : 0s)) contention = kOverdue;
-  }
+  TimePoint wait_start = file.directory_wait_start;
+  for (const auto& [thread, waiter] : file.waiters) wait_start = std::min(wait_start, waiter.start_time);
+  const Duration wait = GetNow() - std::min(GetNow(), wait_start);
+  const Duration max_wait = GetNow() - file.progress_time < kMaxProgressInterval ? kMaxWaitWithProgress : kMaxWait;
+  LockContention contention = wait >= kUrgentWait ? kUrgent : file.waiters.empty() ? kNone : kWaiting;
+  if (wait >= max_wait || GetNow() < file.overdue_holder_end) contention = kOverdue;
   // The client forgets the contention of a file that is closed.
   if (contention != kNone || file.contention != kNone) client_.SetLockContention(fid, contention);
   if (std::exchange(file.contention, contention) != contention) file.contention_changed.NotifyAll();
 }
 
 Task<> InodeLockMonitor::SearchForWaiters() {
-  const TimePoint previous_search_time = std::exchange(next_search_time_, GetNow() + kSearchInterval) - kSearchInterval;
-  for (const BlockedCall& blocked : co_await ListBlockedCalls(mount_point_)) {
-    for (auto& [fid, file] : files_) {
-      const EntryKey* key = kernel_cache_.FindGrantedName(fid);
-      // ProbeDirectory finds a removal.
-      if (fid != blocked.fid && (key == nullptr || key->second != blocked.name || blocked.call.IsRemoval())) continue;
-      const std::shared_ptr<CallRecord> call = calls_.GetRecord(blocked.thread);
-      if (std::ranges::find(file.waiters, call, &Waiter::call) != file.waiters.end()) continue;
-      Waiter& waiter = file.waiters.emplace_back();
-      waiter.call = call;
-      waiter.system_call = blocked.call;
-      waiter.has_priority = blocked.call.IsOpen();
-      // A search can take seconds on a busy machine.
-      waiter.start_time = std::min(GetNow() - kSearchInterval, std::max(previous_search_time, file.busy_start_time));
+  const TimePoint search_time = GetNow();
+  const std::vector<BlockedCall> calls = co_await ListCandidates();
+  for (auto& [fid, file] : files_) {
+    if (GetNow() < file.stall_end) UpdateWaiters(fid, file, calls, search_time);
+  }
+}
+
+Task<std::vector<BlockedCall>> InodeLockMonitor::ListCandidates() {
+  absl::btree_set<pid_t> threads;
+  absl::btree_set<pid_t> users;
+  for (const auto& [fid, file] : files_) {
+    if (GetNow() >= file.stall_end) continue;
+    users.insert(file.last_thread);
+    for (const auto& [thread, waiter] : file.waiters) threads.insert(thread);
+  }
+  calls_.VisitRecords([&](const CallRecord& call) {
+    for (const CallRecord::LookupResult* lookup : call.ListLookups()) {
+      const auto file = files_.find(lookup->fid);
+      if (file == files_.end() || GetNow() >= file->second.stall_end) continue;
+      users.insert(call.GetThread());
+      // Any other waiter is found with the threads of its process.
+      if (call.running_request_count == 0 && GetNow() - call.reply_time < kProcessSearchInterval)
+        threads.insert(call.GetThread());
+    }
+  });
+
+  std::vector<Task<std::vector<BlockedCall>>> reads;
+  for (const pid_t thread : threads)
+    reads.push_back(ListBlockedCalls(thread, /*includes_process=*/false, mount_point_));
+  if (GetNow() - process_search_time_ >= kProcessSearchInterval) {
+    process_search_time_ = GetNow();
+    absl::btree_set<pid_t> processes;
+    for (const pid_t thread : users) processes.insert(co_await FindProcess(thread));
+    for (const pid_t process : processes) {
+      if (process != getpid()) reads.push_back(ListBlockedCalls(process, /*includes_process=*/true, mount_point_));
     }
   }
+  std::vector<BlockedCall> calls;
+  for (const std::vector<BlockedCall>& result : co_await WhenAll(std::move(reads)))
+    calls.insert(calls.end(), result.begin(), result.end());
+  co_return calls;
 }
 
-// A probe cannot pass a thread that holds the file's lock or has queued for it.
-Task<bool> InodeLockMonitor::MayWaitForFile(Fid fid, Waiter& waiter) {
-  const TimePoint request_time = waiter.call->GetRequestTime();
-  const WaitKind kind = co_await ReadWaitKind(waiter.call->GetThread());
-  if (kind == WaitKind::kPage) co_return true;
-  if (kind == WaitKind::kUnknown) {
-    if (!waiter.probe && GetNow() >= waiter.start_time + kProbeDelay) {
-      if (waiter.parent != 0) prober_.RecordName(fid, waiter.key);
-      waiter.probe = prober_.StartProbe(fid);
-    }
-    if (!waiter.probe || !waiter.probe->IsReady() || !co_await waiter.probe->Take()) co_return true;
-  }
-  waiter.probe.reset();
-  // The thread may just have got the lock, and its request needs the start of the wait.
-  co_await Sleep(kCheckInterval);
-  if (waiter.call->GetRequestTime() == request_time) {
-    waiter.start_time = waiter.charged_time = GetNow();
-    waiter.urgent_time = waiter.overdue_time = kNoDeadline;
-  }
-  co_return false;
-}
+void InodeLockMonitor::UpdateWaiters(Fid fid, File& file, std::span<const BlockedCall> calls, TimePoint search_time) {
+  for (auto& [thread, waiter] : file.waiters) ++waiter.miss_count;
+  file.directory_wait_start = kNoDeadline;
+  // A call that has used a cached name has sent no lookup.
+  const EntryKey* const cached_name = kernel_cache_.FindGrantedName(fid);
+  if (cached_name != nullptr && nodes_.IsKnown(cached_name->first))
+    RecordBlockedLock(file, nodes_.GetFid(cached_name->first), file.busy_start_time);
 
-Task<> InodeLockMonitor::InspectFoundThread(Fid fid, Waiter& waiter) {
-  const CallRecord& call = *waiter.call;
-  while (co_await ReadSystemCallOnWorker(call.GetThread()) == waiter.system_call && call.running_request_count == 0 &&
-         call.GetRequestTime() < waiter.creation_time && co_await MayWaitForFile(fid, waiter)) {
-    waiter.urgent_time = waiter.start_time + kUrgentWait;
-    waiter.overdue_time = waiter.start_time + kMaxWait;
-    co_await Sleep(kCheckInterval);
-  }
-}
-
-Task<> InodeLockMonitor::WatchWaiter(Fid fid, Waiter& waiter) {
-  if (waiter.system_call) {
-    co_await InspectFoundThread(fid, waiter);
-  } else if (waiter.call) {
-    co_await InspectThread(fid, waiter);
-  } else {
-    if (waiter.parent != 0) co_await ProbeDirectory(waiter);
-  }
-  waiter.has_ended = true;
-}
-
-Task<> InodeLockMonitor::InspectThread(Fid fid, Waiter& waiter) {
-  const CallRecord& call = *waiter.call;
-  for (;; co_await Sleep(kCheckInterval)) {
-    const CallRecord::LookupResult* lookup = call.FindLookup(waiter.key);
-    if (lookup == nullptr || lookup->fid != fid) co_return;
-    // A permission check, or the lookup of a second name, can precede the wait.
-    if (call.running_request_count > 0 || GetNow() - call.GetRequestTime() < kMinWait) {
-      waiter.urgent_time = waiter.overdue_time = kNoDeadline;
-      waiter.charged_time = GetNow();
-      waiter.probe.reset();
+  for (const BlockedCall& blocked : calls) {
+    const SystemCall& call = blocked.call;
+    const CallRecord* record = calls_.FindRecord(blocked.thread);
+    if (record != nullptr && (record->running_request_count > 0 || record->reply_time >= search_time)) continue;
+    const auto lookups = record != nullptr ? record->ListLookups() : CallRecord::Lookups();
+    const bool has_two_names = call.IsRename() || call.IsLink() || call.IsUnknown();
+    const bool has_lookup = record != nullptr && (lookups[0]->fid == fid || (has_two_names && lookups[1]->fid == fid));
+    const bool is_path_call =
+        !blocked.uses_descriptor && (call.IsUnknown() ? has_lookup && record->is_in_path_walk : call.MayWaitForInode());
+    if (blocked.fid != fid && !(is_path_call && (has_lookup || (cached_name != nullptr && !call.IsRemoval()))))
       continue;
+
+    // The wait began after the thread's last reply, while the file was busy, and since the previous search.
+    TimePoint start_time = std::max({record != nullptr ? record->reply_time : TimePoint(), file.busy_start_time,
+                                     search_time - kProcessSearchInterval});
+    Waiter& waiter = file.waiters[blocked.thread];
+    if (waiter.call == call && (record == nullptr || record->reply_time <= waiter.start_time))
+      start_time = waiter.start_time;
+    waiter = {call, start_time};
+    if (!has_lookup || !(call.LocksParent() || call.IsUnknown())) continue;
+    for (const CallRecord::LookupResult* lookup : std::span(lookups).first(has_two_names ? 2 : 1)) {
+      const Node parent = lookup->key.first;
+      if (parent != 0 && nodes_.IsKnown(parent)) RecordBlockedLock(file, nodes_.GetFid(parent), start_time);
     }
-    const SystemCall system_call = co_await ReadSystemCallOnWorker(call.GetThread());
-    if (system_call.IsUnknown()) {
-      if (system_call.number == SystemCall::kRunning) co_return;
-      co_await ProbeDirectory(waiter);
-      co_return;
-    }
-    const EntryKey last_key = call.GetLookupBefore({}).key;
-    const bool has_two_names = system_call.IsRename() || system_call.IsLink();
-    if (!system_call.MayWaitForInode() || (last_key != waiter.key && !has_two_names)) co_return;
-    if (!co_await MayWaitForFile(fid, waiter)) continue;
-    if (!system_call.IsRemoval() && !system_call.IsLink()) {
-      waiter.has_priority = system_call.IsOpen();
-      waiter.urgent_time = waiter.start_time + kUrgentWait;
-      waiter.overdue_time = waiter.start_time + kMaxWait;
-      continue;
-    }
-    absl::InlinedVector<Fid, 3> locks = {nodes_.IsKnown(last_key.first) ? nodes_.GetFid(last_key.first) : kRootFid};
-    const Node other_parent = call.GetLookupBefore(last_key).key.first;
-    if (system_call.IsRename() && other_parent != last_key.first && nodes_.IsKnown(other_parent))
-      locks.insert(locks.end(), {nodes_.GetFid(other_parent), LockQueueMonitor::kRenameLock});
-    ChargeDirectory(waiter, locks);
   }
+  absl::erase_if(file.waiters, [](const auto& entry) { return entry.second.miss_count > kMaxMissCount; });
+  UpdateContention(fid, file);
 }
 
-// The directory's lock stays taken, and no request on that directory explains it.
-Task<> InodeLockMonitor::ProbeDirectory(Waiter& waiter) {
-  ++probed_directories_[waiter.parent].waiter_count;
-  const absl::Cleanup end_probe = [&] {
-    if (--probed_directories_.at(waiter.parent).waiter_count == 0) probed_directories_.erase(waiter.parent);
-    waiter.urgent_time = waiter.overdue_time = kNoDeadline;
-  };
-  const Future<bool> result = prober_.StartProbe(waiter.parent);
-  const std::array<Fid, 2> locks = {waiter.parent, LockQueueMonitor::kRenameLock};
-  for (Duration interval = kMinWait; !co_await result.TakeUntil(GetNow() + interval); interval = kCheckInterval) {
-    if (probed_directories_.at(waiter.parent).lock_time > waiter.start_time) break;
-    ChargeDirectory(waiter, locks);
-  }
-}
-
-void InodeLockMonitor::ChargeDirectory(Waiter& waiter, std::span<const Fid> locks) {
-  const TimePoint now = GetNow();
-  Duration wait = now - waiter.start_time;
-  for (const Fid lock : locks) wait = std::max(wait, queues_.RecordWaitingHolder(lock, waiter.charged_time, now));
-  waiter.charged_time = now;
-  waiter.has_priority = true;
-  waiter.urgent_time = now - wait + kUrgentWait;
-  waiter.overdue_time = now - wait + kMaxWait;
+// The wait of a lock that nothing holds stays near kProbeInterval, so a wrong `lock` raises no contention.
+void InodeLockMonitor::RecordBlockedLock(File& file, Fid lock, TimePoint start_time) {
+  queues_.RecordHolder(lock, std::max(start_time, GetNow() - kProcessSearchInterval));
+  const Duration wait = queues_.GetMaxWait(lock);
+  file.directory_wait_start = std::min(file.directory_wait_start, GetNow() - wait);
+  if (wait >= kMaxWaitWithProgress + 1s) queues_.ExhaustBudget(lock);
 }
 
 }  // namespace firn

@@ -34,6 +34,16 @@ int SendPrune(fuse_session* session, std::vector<Fid>& nodes) {
   return writev(fuse_session_fd(session), parts.data(), parts.size()) >= 0 ? 0 : -errno;
 }
 
+// The kernel takes the lock of `node` before it checks for a directory. No entry has a slash in its name. libfuse would
+// log the ENOTDIR. Returns 0 or a negative errno.
+int SendProbe(fuse_session* session, Fid node) {
+  std::array<char, 2> name = {'/', '\0'};
+  fuse_notify_inval_entry_out entry = {.parent = ToNodeId(node), .namelen = 1};
+  fuse_out_header header = {.len = sizeof header + sizeof entry + sizeof name, .error = FUSE_NOTIFY_INVAL_ENTRY};
+  const std::array<iovec, 3> parts = {{{&header, sizeof header}, {&entry, sizeof entry}, {&name, sizeof name}}};
+  return writev(fuse_session_fd(session), parts.data(), parts.size()) >= 0 ? 0 : -errno;
+}
+
 }  // namespace
 
 int KernelNotifier::InvalidateAttributes(Fid fid) {
@@ -61,6 +71,11 @@ Task<int> KernelNotifier::UnhashEntry(Fid parent, std::string name, TimePoint de
       deadline);
 }
 
+Task<bool> KernelNotifier::ProbeInodeLock(Fid node, TimePoint deadline) {
+  const auto notify = [session = session_, node] { return SendProbe(session, node); };
+  co_return (co_await StartJob(notify, probe_workers_).TakeUntil(deadline)).has_value();
+}
+
 Task<int> KernelNotifier::PruneInodes(std::vector<Fid> nodes) {
   return RunOnWorker([session = session_, nodes = std::move(nodes)]() mutable { return SendPrune(session, nodes); },
                      kNoDeadline);
@@ -71,10 +86,12 @@ Task<int> KernelNotifier::InvalidatePages(Fid fid, uint64_t offset, TimePoint de
 }
 
 Future<int> KernelNotifier::StartPageInvalidation(Fid fid, uint64_t offset, uint64_t length) {
-  const Future<int> job = StartJob([session = session_, fid, offset, length] {
-    return fuse_lowlevel_notify_inval_inode(session, ToNodeId(fid), static_cast<off_t>(offset),
-                                            static_cast<off_t>(length));
-  });
+  const Future<int> job = StartJob(
+      [session = session_, fid, offset, length] {
+        return fuse_lowlevel_notify_inval_inode(session, ToNodeId(fid), static_cast<off_t>(offset),
+                                                static_cast<off_t>(length));
+      },
+      workers_);
   const Future<int> result;
   jobs_.Spawn(FollowPageInvalidation(fid, job, result));
   return result;
@@ -100,19 +117,19 @@ Task<int> KernelNotifier::RaiseSizeOfOpenFile(Fid fid, uint64_t min_size, TimePo
 
 int KernelNotifier::RaiseSizeOfClosedFile(Fid fid, uint64_t min_size) { return -RaiseSize(session_, fid, min_size); }
 
-Future<int> KernelNotifier::StartJob(Function<int()> notify) {
+Future<int> KernelNotifier::StartJob(Function<int()> notify, WorkerPool& pool) {
   OutputThread::Drain();
   const Future<int> result;
-  jobs_.Spawn(RunJob(std::move(notify), result));
+  jobs_.Spawn(RunJob(std::move(notify), pool, result));
   return result;
 }
 
 Task<int> KernelNotifier::RunOnWorker(Function<int()> notify, TimePoint deadline) {
-  co_return (co_await StartJob(std::move(notify)).TakeUntil(deadline)).value_or(ETIMEDOUT);
+  co_return (co_await StartJob(std::move(notify), workers_).TakeUntil(deadline)).value_or(ETIMEDOUT);
 }
 
-Task<> KernelNotifier::RunJob(Function<int()> notify, Future<int> result) {
-  result.Set(-co_await workers_.Run(std::move(notify)));
+Task<> KernelNotifier::RunJob(Function<int()> notify, WorkerPool& pool, Future<int> result) {
+  result.Set(-co_await pool.Run(std::move(notify)));
 }
 
 }  // namespace firn

@@ -24,6 +24,10 @@ class KernelNotifier {
   // No reply undoes this. But it detaches all mounts below the dentry, and getcwd fails there until the next lookup.
   Task<int> UnhashEntry(Fid parent, std::string name, TimePoint deadline);
 
+  // Returns true once the calls that wait for the lock of the file or directory `node` have had it, and false at
+  // `deadline`. It changes nothing.
+  Task<bool> ProbeInodeLock(Fid node, TimePoint deadline = kNoDeadline);
+
   // Has the kernel forget those of `nodes` that nothing uses. EINVAL before Linux 6.18.
   Task<int> PruneInodes(std::vector<Fid> nodes);
 
@@ -42,17 +46,19 @@ class KernelNotifier {
 
  private:
   static constexpr size_t kMaxThreadCount = 64;
+  static constexpr size_t kMaxProbeThreadCount = 1024;
 
-  Future<int> StartJob(Function<int()> notify);
+  Future<int> StartJob(Function<int()> notify, WorkerPool& pool);
   // Returns ETIMEDOUT at `deadline`, while `notify` goes on.
   Task<int> RunOnWorker(Function<int()> notify, TimePoint deadline);
-  Task<> RunJob(Function<int()> notify, Future<int> result);
+  Task<> RunJob(Function<int()> notify, WorkerPool& pool, Future<int> result);
 
   Task<> FollowPageInvalidation(Fid fid, Future<int> job, Future<int> result);
 
   fuse_session* session_;
   absl::btree_multiset<Fid> invalidated_fids_;
   WorkerPool workers_{"firn-notify", kMaxThreadCount};
+  WorkerPool probe_workers_{"firn-probe", kMaxProbeThreadCount};  // No invalidation may wait for a probe's thread.
   TaskScope jobs_;
 };
 

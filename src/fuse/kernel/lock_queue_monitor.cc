@@ -2,64 +2,39 @@
 
 #include <algorithm>
 
+#include "common/check.h"
+#include "fuse/kernel/fuse_api.h"
+
 namespace firn {
 namespace {
 
 // With three faster requests in each call, it takes 2,000 waiting threads to reach 30 s.
 constexpr Duration kSlowRequestDuration = 5ms;
+constexpr Duration kSampleInterval = 100ms;
+// A lock without a slow holder for this long gets no further probe, unless the previous one was blocked.
+constexpr Duration kMaxHoldGap = 3 * kSampleInterval;
+// Lookups are inspected only after this many consecutive samples with slow requests, and only some in each sample.
+constexpr int kMinSlowSampleCount = 5;
+constexpr int kMaxInspectionCount = 16;
+constexpr Duration kLongWait = 3s;
+// Each rename in the queue can wait for another directory, so after this all queues are drained.
+constexpr Duration kMaxRenameWait = 18s;
 
-// A faster request says nothing about the backlog of a shard, and causes no inspection of callers.
+// A faster request says nothing about the backlog of a shard.
 constexpr Duration kMinBacklogAge = 20ms;
 // An age lasts this many times as long as the wait that caused it. A shard that is 80% busy needs four times an outage
 // to work off its backlog, and the requests that overtake that backlog are too fast to renew the age.
 constexpr int kBacklogDurationFactor = 5;
 
-// The kernel wakes a waiter at once, so a lock that saw no request for this long has no queue.
-constexpr Duration kDrainedAfter = 100ms;
-// A probe that has not got the lock suggests a holder that is waiting for a CPU.
-constexpr Duration kDrainedAfterDuringProbe = 1s;
-
-// Below this estimate of a call's wait, its thread's age is not worth reading, nor its lock probing.
-constexpr Duration kLongWait = 1s;
-
-// A call that can have waited for less is not inspected. The bound on a queue of lookups grows by as much.
-constexpr Duration kMinInspectedWait = 3s;
-
-// Rejection goes on for this long after the last overdue call, so that no thread can pass the others in between.
-constexpr Duration kRejectionDuration = kDrainedAfter;
-
-constexpr Duration kSweepInterval = 10s;
-
 }  // namespace
 
-bool LockQueueMonitor::Queue::IsDrained(TimePoint time) const {
-  const Duration max_pause = probe_start ? kDrainedAfterDuringProbe : kDrainedAfter;
-  return running_count == 0 && time - std::max({last_end, last_shared_end, hold_end}) > max_pause;
-}
-
-void LockQueueMonitor::Queue::RecordStart(TimePoint acquisition_time) {
-  if (IsDrained(acquisition_time)) baseline = slow_time;
-  ++running_count;
-}
-
-Duration LockQueueMonitor::Queue::GetMaxWait(pid_t thread) const {
-  const auto call_end = call_ends.find(thread);
-  return slow_time - (call_end == call_ends.end() ? baseline : std::max(baseline, call_end->second));
-}
-
-// The kernel's lock is first-in first-out, except that the thread that has just released it may take it once more. So
-// a thread that went through the queue proves that all calls from before its previous one have been served.
-void LockQueueMonitor::Queue::RecordAcquisition(pid_t thread) {
-  repeat_count = std::exchange(last_thread, thread) == thread ? repeat_count + 1 : 0;
-  if (repeat_count != 1) baseline = slow_time - GetMaxWait(thread);
-}
-
-void LockQueueMonitor::Queue::RecordSlowRequest(TimePoint start_time, TimePoint end_time) {
-  // Time without a slow request is subtracted, so that occasional ones never add up.
-  baseline = std::min(slow_time, baseline + std::max(start_time - last_slow_end, Duration::zero()));
-  absl::erase_if(call_ends, [this](const auto& call_end) { return call_end.second < baseline; });
-  slow_time += end_time - std::max(start_time, last_slow_end);
-  last_slow_end = end_time;
+void LockQueueMonitor::Holder::SetSystemCall(const SystemCall& call) {
+  if (!NeedsInspection()) return;
+  const bool may_be_rename = call.IsRename() || call.IsUnknown();
+  const bool is_exclusive = may_be_rename || call.LocksParent() ||
+                            (mode == LockMode::kCheck ? call.ChecksUnderInodeLock() : !kHasParallelLookups);
+  mode = is_exclusive ? LockMode::kExclusive : LockMode::kShared;
+  if (may_be_rename) locks.push_back(kRenameLock);
 }
 
 LockQueueMonitor::Queue* LockQueueMonitor::FindQueue(Fid lock) {
@@ -67,136 +42,142 @@ LockQueueMonitor::Queue* LockQueueMonitor::FindQueue(Fid lock) {
   return position == queues_.end() ? nullptr : &position->second;
 }
 
-TimePoint LockQueueMonitor::GetAcquisitionTime(const Call& call, Fid lock) {
-  if (lock != kRenameLock) return call.start_time;
-  Duration directory_wait{};
-  for (const Fid directory : call.locks) {
-    const Queue* queue = directory == kRenameLock ? nullptr : FindQueue(directory);
-    if (queue != nullptr) directory_wait = std::max(directory_wait, queue->GetMaxWait(call.thread));
-  }
-  return call.start_time - directory_wait;
+LockQueueMonitor::Queue& LockQueueMonitor::GetOrCreateQueue(Fid lock, TimePoint start_time) {
+  const auto [position, is_new] = queues_.try_emplace(lock, Queue{.wait_start = start_time});
+  Queue& queue = position->second;
+  if (is_new) watchers_.Spawn(WatchQueue(lock, queue));
+  if (sampler_.GetTaskCount() == 0) sampler_.Spawn(SampleHolders());
+  return queue;
 }
 
-void LockQueueMonitor::RecordBacklog(Duration age, TimePoint now) {
-  if (age < kMinBacklogAge || age < GetBacklogAge(now)) return;
-  backlog_age_ = age;
-  backlog_end_ = now + std::min(kBacklogDurationFactor * age, kMaxWait);
+Duration LockQueueMonitor::GetMaxWait(Fid lock) const {
+  const auto queue = queues_.find(lock);
+  return queue == queues_.end() ? 0s : GetNow() - queue->second.wait_start;
 }
 
-bool LockQueueMonitor::MayHaveQueued(Duration idle_time, TimePoint now) const {
-  if (now < all_locks_.rejection_end) return true;
-  const Duration max_wait = std::min(all_locks_.slow_time - all_locks_.baseline, kMinInspectedWait + kLongWait);
-  return idle_time >= kMinInspectedWait && max_wait - (now - all_locks_.last_slow_end) >= kMinInspectedWait;
+Duration LockQueueMonitor::GetProbeAge(Fid lock) const {
+  const auto queue = queues_.find(lock);
+  return queue == queues_.end() ? 0s : GetNow() - std::min(GetNow(), queue->second.probe_start);
 }
 
-void LockQueueMonitor::RecordWaiter(const Call& call, Fid lock, Queue& queue) {
-  const bool may_be_long = queue.GetMaxWait(call.thread) > kLongWait;
-  // A series of short-lived processes looks like a queue, but none has waited longer than it has existed.
-  if (call.thread != 0 && may_be_long && !queue.call_ends.contains(call.thread)) {
-    queue.call_ends[call.thread] = queue.slow_time - std::min(queue.slow_time, get_thread_age_(call.thread));
-  }
-  // So does a series of threads that have been idle.
-  if (queue.GetMaxWait(call.thread) > (call.thread == 0 ? kLongWait : kMinInspectedWait) && !queue.probe_start &&
-      start_probe_) {
-    queue.probe_start = queue.slow_time;
-    start_probe_(lock);
-  }
-  if (call.thread != 0 && call.mode != LockMode::kExclusiveLookup) queue.RecordAcquisition(call.thread);
+bool LockQueueMonitor::MayHaveLongQueue(Fid parent) const {
+  return !queues_.empty() && std::max(GetMaxWait(parent), GetMaxWait(kRenameLock)) >= kLongWait;
 }
 
-void LockQueueMonitor::RecordProbeEnd(Fid lock, bool has_passed) {
-  Queue* queue = FindQueue(lock);
-  if (queue == nullptr) return;
-  const std::optional<Duration> probe_start = std::exchange(queue->probe_start, {});
-  if (has_passed && probe_start) queue->baseline = std::max(queue->baseline, *probe_start);
-}
-
-bool LockQueueMonitor::Admit(const Call& call) {
-  if (call.mode == LockMode::kShared) {
-    const Queue* queue = FindQueue(call.locks.front());
-    return queue == nullptr || queue->IsDrained(call.start_time) ||
-           std::min(call.idle_time, queue->GetMaxWait(call.thread)) < kMaxWait;
-  }
-  bool is_overdue = false;
-  bool is_rejecting = false;
-  for (const Fid lock : call.locks) {
+bool LockQueueMonitor::BeginRequest(Holder& holder, Duration pause) {
+  holder.index = holders_.size();
+  holders_.push_back(&holder);
+  if (sampler_.GetTaskCount() == 0) sampler_.Spawn(SampleHolders());
+  bool is_admitted = true;
+  for (const Fid lock : holder.locks) {
     Queue* queue = FindQueue(lock);
     if (queue == nullptr) continue;
-    is_rejecting |= call.start_time < queue->rejection_end;
-    queue->RecordStart(GetAcquisitionTime(call, lock));
-    // A mutation follows its own lookups at once, however long its call has waited.
-    if (call.thread != 0 && call.mode == LockMode::kExclusiveLookup && call.idle_time < kMaxWait) continue;
-    RecordWaiter(call, lock, *queue);
-    const bool is_recovering = call.start_time < queue->recovery_end;
-    const Duration max_wait = is_recovering ? kMaxWaitAfterRecovery : kMaxWait;
-    is_overdue |=
-        queue->GetMaxWait(call.thread) >= (call.start_time < queue->file_wait_end ? kMaxWaitBehindFile : max_wait);
+    // A thread that has just got a reply is no evidence of a queue: it may be the only caller.
+    queue->is_draining |=
+        pause >= kLongWait && queue->used_budget >= kOverdueBudget && GetNow() - queue->wait_start >= kMaxWait;
+    is_admitted &= !queue->is_draining && (holder.mode != LockMode::kExclusive || GetNow() >= global_drain_end_);
   }
-  if (!is_overdue) return !is_rejecting;
-  all_locks_.rejection_end = call.start_time + kRejectionDuration;
-  for (const Fid lock : call.locks) queues_[lock].rejection_end = all_locks_.rejection_end;
-  return false;
+  return is_admitted;
 }
 
-Duration LockQueueMonitor::RecordWaitingHolder(Fid lock, TimePoint start_time, TimePoint now) {
-  Queue& queue = queues_[lock];
-  if (queue.IsDrained(start_time)) queue.baseline = queue.slow_time;
-  queue.RecordSlowRequest(start_time, now);
-  queue.hold_end =
-      std::max(queue.hold_end, now + kDrainedAfter);  // The next report, or the holder's request, follows by then.
-  queue.file_wait_end = now + kMaxWait;
-  all_locks_.RecordSlowRequest(start_time, now);
-  return queue.slow_time - queue.baseline;
-}
+void LockQueueMonitor::EndRequest(Holder& holder, bool has_failed) {
+  FIRN_CHECK(holders_.at(holder.index) == &holder);
+  holders_.back()->index = holder.index;
+  holders_[holder.index] = holders_.back();
+  holders_.pop_back();
 
-void LockQueueMonitor::ExpectWaitingHolder(Fid lock, TimePoint now, Duration timeout) {
-  Queue* queue = FindQueue(lock);
-  if (queue != nullptr && !queue->IsDrained(now))
-    queue->hold_end = std::min(now + timeout, queue->last_slow_end + kLongWait);
-}
-
-Duration LockQueueMonitor::GetMaxWait(Fid lock, pid_t thread, TimePoint now) const {
-  const auto queue = queues_.find(lock);
-  return queue == queues_.end() || queue->second.IsDrained(now) ? Duration::zero() : queue->second.GetMaxWait(thread);
-}
-
-void LockQueueMonitor::RecordEnd(const Call& call, TimePoint end_time, bool has_failed) {
-  const bool is_slow =
-      end_time - call.start_time >= kSlowRequestDuration && (call.mode != LockMode::kTransfer || has_failed);
-  if (end_time - call.start_time >= kMinBacklogAge) {
-    all_locks_.RecordSlowRequest(call.start_time, end_time);
-    RecordBacklog(end_time - call.start_time, end_time);
-  }
-  if (call.mode == LockMode::kShared) {
-    // The shared holders that follow an exclusive one can keep the rest of its queue waiting.
-    Queue* queue = FindQueue(call.locks.front());
-    if (queue != nullptr && call.start_time < queue->last_end + kDrainedAfter) queue->last_shared_end = end_time;
+  const TimePoint now = GetNow();
+  const Duration duration = now - holder.start_time;
+  if (duration < kSlowRequestDuration) return;
+  has_slow_request_ = true;
+  RecordBacklog(duration);
+  if (!holder.IsExclusive()) {
+    // Calls may have queued behind it. A probe would make the other shared holders wait too, so none starts yet.
+    if (duration >= kProbeInterval) GetOrCreateQueue(holder.locks.front(), holder.start_time);
     return;
   }
-  if (!is_slow && queues_.empty()) return;
-  // In reverse, because the rename lock's acquisition time depends on the directories' state before this request.
-  for (auto lock = call.locks.rbegin(); lock != call.locks.rend(); ++lock) {
-    const TimePoint acquisition_time = GetAcquisitionTime(call, *lock);
-    if (is_slow) queues_[*lock].RecordSlowRequest(acquisition_time, end_time);
-    Queue* queue = FindQueue(*lock);
-    if (queue == nullptr) continue;
-    queue->running_count = std::max(queue->running_count - 1, 0);  // The request may be older than the queue.
-    queue->last_end = end_time;
-    if (end_time - call.start_time >= kMinBacklogAge) {
-      RecordBacklog(queue->slow_time - queue->baseline, end_time);
+  for (const Fid lock : holder.locks) {
+    Queue& queue = GetOrCreateQueue(lock, holder.start_time);
+    queue.hold_time = now;
+    if (has_failed) {
+      queue.used_budget += duration;
+    } else if (holder.mode == LockMode::kExclusive) {
+      queue.used_budget += std::clamp(now - (queue.wait_start + kMaxWait), Duration::zero(), duration);
     }
-    if (has_failed && is_slow) queue->file_wait_end = {};
-    if (end_time - acquisition_time >= kLongWait) queue->recovery_end = has_failed ? TimePoint() : end_time + kMaxWait;
-    const bool has_call_ended = call.mode != LockMode::kExclusiveLookup || has_failed;
-    if (has_call_ended && call.thread != 0) queue->call_ends[call.thread] = queue->slow_time;
+    if (holder.mode == LockMode::kExclusive && duration >= kMinBacklogAge) RecordBacklog(GetProbeAge(lock));
   }
+}
 
-  if (end_time < next_sweep_time_) return;
-  next_sweep_time_ = end_time + kSweepInterval;
-  absl::erase_if(queues_, [&](const auto& entry) {
-    const Queue& queue = entry.second;
-    return queue.running_count == 0 && end_time - std::max(queue.last_slow_end, queue.rejection_end) > kSweepInterval;
-  });
+void LockQueueMonitor::RecordHolder(Fid lock, TimePoint start_time) {
+  GetOrCreateQueue(lock, start_time).hold_time = GetNow();
+}
+
+void LockQueueMonitor::RecordWaiter(Fid lock, TimePoint start_time) {
+  if (Queue* queue = FindQueue(lock)) {
+    queue->wait_start = std::min(queue->wait_start, start_time);
+    queue->next_wait_start = std::min(queue->next_wait_start, start_time);
+  }
+}
+
+void LockQueueMonitor::ExhaustBudget(Fid lock) {
+  if (Queue* queue = FindQueue(lock)) queue->used_budget = kOverdueBudget;
+}
+
+Task<> LockQueueMonitor::WatchQueue(Fid lock, Queue& queue) {
+  co_await SleepUntil(std::max(queue.wait_start + kProbeInterval, GetNow() + 2 * kSampleInterval));
+  for (Duration probe_wait{}; probe_wait >= kProbeInterval || GetNow() - queue.hold_time <= kMaxHoldGap;) {
+    const TimePoint start_time = queue.probe_start = queue.next_wait_start = GetNow();
+    const bool has_passed = co_await probe_(lock);
+    probe_wait = GetNow() - start_time;
+    queue.probe_start = kNoDeadline;
+    if (has_passed) {
+      queue.wait_start = queue.next_wait_start;
+      queue.is_draining &= probe_wait >= kProbeInterval;
+      // GetMaxWait rises to twice the real wait, so a steady queue below this limit never uses up the budget.
+      if (!queue.is_draining && GetNow() - queue.wait_start < (kMaxWait + kOverdueBudget) / 2) queue.used_budget = {};
+    }
+    if (probe_wait < kProbeInterval) co_await SleepUntil(start_time + kProbeInterval);
+  }
+  queues_.erase(lock);
+}
+
+Task<> LockQueueMonitor::SampleHolders() {
+  int slow_sample_count = 0;
+  do {
+    co_await Sleep(kSampleInterval);
+    int inspection_count = slow_sample_count >= kMinSlowSampleCount ? 0 : kMaxInspectionCount;
+    bool holds_rename_lock = false;
+    for (Holder* holder : holders_) {
+      if (GetNow() - holder->start_time < kSlowRequestDuration) continue;
+      has_slow_request_ = true;
+      if (holder->NeedsInspection() && inspection_count++ < kMaxInspectionCount) {
+        const SystemCall call = read_call_(holder->thread);
+        if (call.number != SystemCall::kRunning) holder->SetSystemCall(call);
+      }
+      if (!holder->IsExclusive()) continue;
+      for (const Fid lock : holder->locks) RecordHolder(lock, holder->start_time);
+      holds_rename_lock |= holder->locks.back() == kRenameLock;
+    }
+    slow_sample_count = std::exchange(has_slow_request_, false) ? slow_sample_count + 1 : slow_sample_count / 2;
+    if (!holds_rename_lock) LinkQueuesToRenameLock();
+  } while (!holders_.empty() || !queues_.empty() || slow_sample_count > 0);
+}
+
+void LockQueueMonitor::LinkQueuesToRenameLock() {
+  TimePoint wait_start = kNoDeadline;
+  for (const auto& [lock, queue] : queues_) {
+    if (lock != kRenameLock && GetProbeAge(lock) >= kProbeInterval)
+      wait_start = std::min(wait_start, queue.probe_start);
+  }
+  if (wait_start != kNoDeadline) RecordHolder(kRenameLock, wait_start);
+  if (GetMaxWait(kRenameLock) >= kMaxRenameWait && GetProbeAge(kRenameLock) >= kProbeInterval)
+    global_drain_end_ = GetNow() + kProbeInterval;
+}
+
+void LockQueueMonitor::RecordBacklog(Duration age) {
+  if (age < std::max(kMinBacklogAge, GetBacklogAge())) return;
+  backlog_age_ = age;
+  backlog_end_ = GetNow() + std::min(kBacklogDurationFactor * age, kMaxWait);
 }
 
 }  // namespace firn

@@ -64,11 +64,6 @@ class NodeTable {
   // The same under all nodes of the directory whose FID is in `name`.
   absl::InlinedVector<Node, 1> FindNodesByFid(const EntryKey& name) const;
 
-  // A directory other than the root that a lookup can return.
-  std::optional<Node> FindAnyDirectory() const {
-    return nodes_by_key_.empty() ? std::nullopt : std::optional(nodes_by_key_.begin()->second);
-  }
-
   // `fid` and its aliases.
   absl::InlinedVector<Node, 1> ListNodes(Fid fid) const;
 

@@ -1,187 +1,189 @@
 #include "fuse/kernel/lock_queue_monitor.h"
 
-#include <array>
-#include <deque>
+#include <sys/syscall.h>
+
+#include <map>
 
 #include <gtest/gtest.h>
+
+#include "sim/runtime/sim_lock.h"
+#include "sim/runtime/world.h"
 
 namespace firn {
 namespace {
 
-// Models threads that queue on the kernel's lock of one directory.
+constexpr Fid kRenameLock = LockQueueMonitor::kRenameLock;
+
 class LockQueueMonitorTest : public testing::Test {
  protected:
-  struct Waiter {
-    pid_t thread;
-    TimePoint call_time;
-    int remaining_call_count;
-    bool has_stolen = false;
+  struct Call {
+    std::vector<Fid> locks = {kRootFid};  // In the kernel's order.
+    LockMode mode = LockMode::kExclusive;
+    Duration duration = 500ms;
+    Duration cpu_wait{};  // Between the acquisition of the locks and the request.
+    bool fails = false;
   };
 
-  // With `may_steal`, a thread that calls again gets the lock once before the first waiter.
-  void RunThreads(int thread_count, int call_count, Duration request_duration, bool may_steal) {
-    std::deque<Waiter> queue;
-    for (int index = 0; index < thread_count; ++index) queue.push_back({++last_thread_, now_, call_count});
-    while (!queue.empty()) {
-      Waiter waiter = queue.front();
-      queue.pop_front();
-      const LockQueueMonitor::Call call{locks_, waiter.thread, LockMode::kExclusive, now_};
-      const bool is_admitted = monitor_.Admit(call);
-      now_ += is_admitted ? request_duration : 200us;
-      monitor_.RecordEnd(call, now_, !is_admitted);
+  Task<> MakeCalls(Call call, int call_count) {
+    const bool is_shared = call.mode == LockMode::kLookup && system_call_ == SYS_statx;
+    TimePoint reply_time = GetNow() - 1h;
+    for (int index = 0; index < call_count; ++index) {
+      const TimePoint start_time = GetNow();
+      std::vector<sim::SimLock::Guard> guards;
+      guards.reserve(call.locks.size());
+      for (const Fid lock : call.locks) guards.push_back(co_await locks_[lock].Acquire(is_shared));
+      co_await Sleep(call.cpu_wait);
+      LockQueueMonitor::Holder holder{.locks = {call.locks.back()}, .mode = call.mode, .start_time = GetNow()};
+      if (monitor_.MayHaveLongQueue(call.locks.back())) holder.SetSystemCall({.number = system_call_});
+      const bool is_admitted = monitor_.BeginRequest(holder, GetNow() - reply_time);
+      co_await Sleep(is_admitted ? std::max(call.duration, outage_end_ - GetNow()) : 50us);
+      monitor_.EndRequest(holder, call.fails || !is_admitted);
+      reply_time = GetNow();
       ++(is_admitted ? admitted_count_ : rejected_count_);
-      longest_call_ = std::max(longest_call_, now_ - std::exchange(waiter.call_time, now_));
-      if (--waiter.remaining_call_count == 0) continue;
-      waiter.has_stolen = may_steal && !waiter.has_stolen;
-      queue.insert(waiter.has_stolen ? queue.begin() : queue.end(), waiter);
+      max_duration_ = std::max(max_duration_, GetNow() - start_time);
     }
   }
 
-  Duration thread_age_ = Duration::max();
-  LockQueueMonitor monitor_{[this](pid_t /*thread*/) { return thread_age_; }};
-  std::array<Fid, 1> locks_ = {kRootFid};
-  TimePoint now_{1h};
-  pid_t last_thread_ = 0;
+  void StartThreads(int thread_count, const Call& call, int call_count = 1) {
+    for (int thread = 0; thread < thread_count; ++thread) threads_.Spawn(MakeCalls(call, call_count));
+  }
+  void JoinThreads() { world_.Run(threads_.WaitUntilAtMost(0)); }
+
+  Task<bool> ProbeLock(Fid lock) {
+    ++probe_count_;
+    std::ignore = co_await locks_[lock].Acquire();
+    co_return true;
+  }
+
+  sim::World world_;
+  std::map<Fid, sim::SimLock> locks_;
+  int system_call_ = SYS_unlinkat;
+  int probe_count_ = 0;
+  int inspection_count_ = 0;
+  LockQueueMonitor monitor_{[this](Fid lock) { return ProbeLock(lock); },
+                            [this](pid_t /*thread*/) {
+                              ++inspection_count_;
+                              return SystemCall{.number = system_call_};
+                            }};
+  TimePoint outage_end_;
   int admitted_count_ = 0;
   int rejected_count_ = 0;
-  Duration longest_call_{};
+  Duration max_duration_{};
+  TaskScope threads_;
 };
 
 TEST_F(LockQueueMonitorTest, LongQueueIsBoundedAndMakesProgress) {
-  for (const Duration request_duration : {Duration(100ms), Duration(500ms), Duration(10s)}) {
-    for (const bool may_steal : {false, true}) {
-      admitted_count_ = 0;
-      RunThreads(200, 50, request_duration, may_steal);
-      EXPECT_GT(admitted_count_, 1);
-      now_ += 2s;
-    }
+  for (const Duration duration : {Duration(100ms), Duration(500ms), Duration(10s)}) {
+    admitted_count_ = 0;
+    StartThreads(200, {.duration = duration, .fails = duration == 10s}, 50);
+    JoinThreads();
+    EXPECT_LE(max_duration_, 21s);
+    EXPECT_GT(admitted_count_, 0);
   }
-  EXPECT_LE(longest_call_, 21s);
 }
 
 TEST_F(LockQueueMonitorTest, HoldersThatWaitForACpuDoNotHideAQueue) {
-  monitor_.SetProbeStarter([](Fid /*lock*/) {});  // The probe stays behind all callers.
-  const TimePoint start_time = now_;
-  while (rejected_count_ == 0 && now_ < start_time + 1min) {
-    RunThreads(/*thread_count=*/5, /*call_count=*/1, 1s, /*may_steal=*/false);
-    now_ += 300ms;
+  for (int group = 0; group < 20; ++group) {
+    StartThreads(1, {.cpu_wait = 600ms});
+    StartThreads(9, {});
   }
-  EXPECT_LT(now_ - start_time, 15s);
+  JoinThreads();
+  EXPECT_LE(max_duration_, 25s);
 }
 
 TEST_F(LockQueueMonitorTest, ShortQueueIsNeverRejectedHoweverLongItLasts) {
-  for (const int thread_count : {1, 2, 6}) {
-    for (const bool may_steal : {false, true}) {
-      RunThreads(thread_count, 200, 500ms, may_steal);
-      now_ += 2s;
-    }
+  for (const int thread_count : {1, 2, 6, 11}) {
+    StartThreads(thread_count, {}, 200);
+    JoinThreads();
+    EXPECT_EQ(rejected_count_, 0) << thread_count;
   }
-  EXPECT_EQ(rejected_count_, 0);
 }
 
 TEST_F(LockQueueMonitorTest, SeriesOfNewProcessesIsNotAQueue) {
-  thread_age_ = 20ms;
-  for (int index = 0; index < 100; ++index) RunThreads(1, 1, 1s, false);
+  for (int index = 0; index < 100; ++index) {
+    StartThreads(1, {.duration = 1s});
+    JoinThreads();
+  }
   EXPECT_EQ(rejected_count_, 0);
 }
 
-TEST_F(LockQueueMonitorTest, FailoverBeforeFastRequestsRejectsNothing) {
-  RunThreads(1, 1, 6s, false);
-  RunThreads(3000, 10, 1ms, true);
-  EXPECT_EQ(rejected_count_, 0);
-}
-
-TEST_F(LockQueueMonitorTest, RecoveryAfterMaxWaitRejectsNothing) {
-  RunThreads(2, 1, 5s, false);
-  RunThreads(40, 10, 1ms, true);
-  EXPECT_EQ(rejected_count_, 0);
+TEST_F(LockQueueMonitorTest, OutageBeforeFastRequestsRejectsNothing) {
+  for (const Duration outage : {3s, 8s, 10s}) {
+    outage_end_ = GetNow() + outage;
+    StartThreads(200, {.duration = 6ms}, 2);
+    JoinThreads();
+    EXPECT_EQ(rejected_count_, 0) << outage.count();
+    world_.RunFor(3s);
+  }
 }
 
 TEST_F(LockQueueMonitorTest, DrainedQueueAdmitsAgain) {
-  RunThreads(200, 1, 500ms, false);
-  EXPECT_EQ(admitted_count_, 18);
-  now_ += 1500ms;
-  RunThreads(1, 1, 500ms, false);
-  EXPECT_EQ(admitted_count_, 19);
-}
-
-TEST_F(LockQueueMonitorTest, OnlyFailedTransfersCountAsSlow) {
-  const auto run_transfer = [&](bool has_failed) {
-    const LockQueueMonitor::Call call{locks_, ++last_thread_, LockMode::kTransfer, now_};
-    const bool is_admitted = monitor_.Admit(call);
-    monitor_.RecordEnd(call, now_ += 20s, has_failed);
-    return is_admitted;
-  };
-  for (int index = 0; index < 10; ++index) EXPECT_TRUE(run_transfer(/*has_failed=*/false));
-  EXPECT_TRUE(run_transfer(/*has_failed=*/true));
-  EXPECT_FALSE(run_transfer(/*has_failed=*/true));
-}
-
-TEST_F(LockQueueMonitorTest, HoldersThatWaitForFilesShareOneLimit) {
-  EXPECT_EQ(monitor_.RecordWaitingHolder(kRootFid, now_ - 8s, now_), 8s);
-  now_ += 8s;
-  EXPECT_EQ(monitor_.RecordWaitingHolder(kRootFid, now_ - 8s, now_), 16s);
-  RunThreads(200, 1, 500ms, false);
-  EXPECT_EQ(admitted_count_, 18);
-}
-
-TEST_F(LockQueueMonitorTest, SharedLookupsFormNoQueue) {
-  for (int index = 0; index < 1000; ++index) {
-    const LockQueueMonitor::Call call{locks_, ++last_thread_, LockMode::kShared, now_};
-    ASSERT_TRUE(monitor_.Admit(call));
-    monitor_.RecordEnd(call, now_ += 30ms, /*has_failed=*/false);
-  }
-  RunThreads(1, 1, 30ms, false);
+  StartThreads(200, {});
+  JoinThreads();
+  ASSERT_GT(std::exchange(rejected_count_, 0), 0);
+  world_.RunFor(1ms);
+  StartThreads(1, {});
+  JoinThreads();
   EXPECT_EQ(rejected_count_, 0);
 }
 
+TEST_F(LockQueueMonitorTest, OnlyFailedTransfersCountAsSlow) {
+  StartThreads(50, {.mode = LockMode::kTransfer, .duration = 2s});
+  JoinThreads();
+  EXPECT_EQ(rejected_count_, 0);
+  StartThreads(50, {.mode = LockMode::kTransfer, .duration = 10s, .fails = true});
+  JoinThreads();
+  EXPECT_GE(rejected_count_, 48);
+}
+
+TEST_F(LockQueueMonitorTest, SharedLookupsGetNoProbe) {
+  system_call_ = SYS_statx;
+  StartThreads(8, {.mode = LockMode::kLookup, .duration = 2s}, 20);
+  JoinThreads();
+  EXPECT_EQ(rejected_count_, 0);
+  EXPECT_EQ(probe_count_, 0);
+}
+
 TEST_F(LockQueueMonitorTest, LookupsInDifferentDirectoriesQueueOnTheRenameLock) {
-  const TimePoint start_time = now_;
-  for (pid_t thread = 1; thread <= 800; ++thread) {
-    const std::array<Fid, 2> locks = {kRootFid + thread, LockQueueMonitor::kRenameLock};
-    const bool is_inspected = monitor_.MayHaveQueued(now_ - start_time, now_);
-    const LockQueueMonitor::Call call{std::span(locks).first(is_inspected ? 2 : 1), thread,
-                                      is_inspected ? LockMode::kExclusiveLookup : LockMode::kShared, now_,
-                                      now_ - start_time};
-    const bool is_admitted = monitor_.Admit(call);
-    monitor_.RecordEnd(call, now_ += is_admitted ? 150ms : 2ms, !is_admitted);
+  system_call_ = SYS_renameat;
+  for (Fid index = 0; index < 800; ++index)
+    StartThreads(1, {.locks = {kRenameLock, kRootFid + index}, .mode = LockMode::kLookup, .duration = 150ms});
+  JoinThreads();
+  EXPECT_LE(max_duration_, 14s);
+}
+
+TEST_F(LockQueueMonitorTest, RenamesBehindTheQueuesOfSeveralDirectoriesShareOneLimit) {
+  system_call_ = SYS_renameat;
+  for (Fid index = 0; index < 10; ++index) {
+    StartThreads(10, {.locks = {kRootFid + index}}, 20);
+    StartThreads(1, {.locks = {kRenameLock, kRootFid + index}, .mode = LockMode::kLookup});
   }
-  EXPECT_LE(now_ - start_time, 15s);
+  JoinThreads();
+  EXPECT_LE(max_duration_, 25s);
 }
 
-TEST_F(LockQueueMonitorTest, OnlyAnIdleThreadBehindSlowRequestsIsInspected) {
-  RunThreads(1000, 1, 1ms, false);
-  EXPECT_FALSE(monitor_.MayHaveQueued(Duration::max(), now_));
-  RunThreads(8, 1, 500ms, false);
-  EXPECT_TRUE(monitor_.MayHaveQueued(4s, now_));
-  EXPECT_FALSE(monitor_.MayHaveQueued(100ms, now_));
-  EXPECT_FALSE(monitor_.MayHaveQueued(Duration::max(), now_ + 2s));
+TEST_F(LockQueueMonitorTest, EarlierPartOfAWaitersCallCounts) {
+  StartThreads(200, {});
+  world_.RunFor(500ms);
+  monitor_.RecordWaiter(kRootFid, GetNow() - 15s);
+  JoinThreads();
+  EXPECT_LE(max_duration_, 5s);
 }
 
-TEST(LockBacklogTest, AgeAddsUpBehindALockAndOutlastsTheBacklogOfAFailover) {
-  LockQueueMonitor monitor([](pid_t /*thread*/) { return Duration(1h); });
-  const Fid lock = kRootFid;
-  TimePoint now = TimePoint() + 1h;
-  EXPECT_EQ(monitor.GetBacklogAge(now), 0s);
-  for (const pid_t thread : {1, 2}) {
-    const LockQueueMonitor::Call call{{&lock, 1}, thread, LockMode::kExclusive, now};
-    EXPECT_TRUE(monitor.Admit(call));
-    now += 1s;
-    monitor.RecordEnd(call, now, /*has_failed=*/false);
-  }
-  EXPECT_EQ(monitor.GetBacklogAge(now + 8s), 2s);
-  EXPECT_EQ(monitor.GetBacklogAge(now + LockQueueMonitor::kMaxWait), 0s);
+TEST_F(LockQueueMonitorTest, FastRequestsCauseNoProbeAndNoInspection) {
+  StartThreads(100, {.mode = LockMode::kLookup, .duration = 2ms}, 100);
+  StartThreads(100, {.duration = 4ms}, 100);
+  JoinThreads();
+  EXPECT_EQ(probe_count_ + inspection_count_ + rejected_count_, 0);
+  EXPECT_EQ(monitor_.GetBacklogAge(), 0s);
 }
 
-TEST(LockBacklogTest, ShortAgeEndsAfterFiveTimesItsDuration) {
-  LockQueueMonitor monitor([](pid_t /*thread*/) { return Duration(1h); });
-  const Fid lock = kRootFid;
-  const LockQueueMonitor::Call call{{&lock, 1}, 1, LockMode::kExclusive, TimePoint() + 1h};
-  const TimePoint end_time = call.start_time + 100ms;
-  EXPECT_TRUE(monitor.Admit(call));
-  monitor.RecordEnd(call, end_time, /*has_failed=*/false);
-  EXPECT_EQ(monitor.GetBacklogAge(end_time + 499ms), 100ms);
-  EXPECT_EQ(monitor.GetBacklogAge(end_time + 500ms), 0s);
+TEST_F(LockQueueMonitorTest, BacklogAgeFollowsTheQueueAndEnds) {
+  StartThreads(10, {});
+  JoinThreads();
+  EXPECT_GE(monitor_.GetBacklogAge(), 3s);
+  world_.RunFor(LockQueueMonitor::kMaxWait);
+  EXPECT_EQ(monitor_.GetBacklogAge(), 0s);
 }
 
 }  // namespace

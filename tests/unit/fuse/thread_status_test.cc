@@ -31,13 +31,6 @@ TEST(ThreadStatusTest, OnlySignalsThatKillOrAskToEndCount) {
 TEST(ThreadStatusTest, ReadsTheStatusOfRealThreads) {
   EXPECT_FALSE(HasTerminationSignal(gettid()));
   EXPECT_TRUE(HasTerminationSignal(0));
-  EXPECT_EQ(GetThreadAge(0), Duration::max());
-  std::thread([] {
-    pthread_setname_np(pthread_self(), "a) b (c");
-    std::this_thread::sleep_for(50ms);
-    EXPECT_GE(GetThreadAge(gettid()), 50ms);
-    EXPECT_LT(GetThreadAge(gettid()), 60s);
-  }).join();
 }
 
 }  // namespace
