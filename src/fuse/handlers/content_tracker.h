@@ -20,10 +20,10 @@ class ContentTracker {
 
  private:
   Task<> RefreshFiles(ShardId shard) {
-    for (const Fid fid : page_cache_.ListReadableFiles(shard)) {
+    for (const Fid fid : page_cache_.files.ListReadableFiles(shard)) {
       const Result<InodeInfo> inode = co_await client_.GetAttributes(Caller(), fid);
       if (!inode.ok()) continue;
-      co_await page_cache_.FollowVersion(fid, {inode->attributes.size(), inode->attributes.data_version()},
+      co_await page_cache_.updater.FollowVersion(fid, {inode->attributes.size(), inode->attributes.data_version()},
                                          /*drops_stale_pages=*/true);
     }
   }

@@ -65,7 +65,7 @@ Task<> InodeCollector::SweepInodes() {
   std::vector<Node> directories;
   std::vector<Node> cached_files;
   for (const Node node : refresher_.ListNodes()) {
-    if (node == kRootFid || page_cache_.IsOpen(node)) continue;
+    if (node == kRootFid || page_cache_.files.IsOpen(node)) continue;
     (nodes_.Contains(node) ? directories : cached_files).push_back(node);
   }
   // A directory's dentry stays anyway while it has children.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include "common/transient_errors.h"
@@ -51,19 +52,19 @@ Task<Status> MappedPageWriter::StartSnapshots(Fid fid, TimePoint deadline) {
 Task<> MappedPageWriter::DropPagesWithoutSnapshot(Fid fid, std::shared_ptr<File> state) {
   if (std::exchange(state->is_starting_snapshots, true)) co_return;
   state->takes_snapshots = true;
-  std::ignore = co_await page_cache_.DropPages(fid);
+  std::ignore = co_await page_cache_.writebacks.DropPages(fid);
   state->has_all_snapshots = true;
   state->is_starting_snapshots = false;
   state->snapshots_started.NotifyAll();
 }
 
 Task<bool> MappedPageWriter::PrepareRecall(Fid fid, TimePoint deadline) {
-  co_return !page_cache_.MayBeMappedForWriting(fid) || (co_await StartSnapshots(fid, deadline)).ok();
+  co_return !page_cache_.files.MayBeMappedForWriting(fid) || (co_await StartSnapshots(fid, deadline)).ok();
 }
 
 // After a session has expired, no recall precedes the change.
 void MappedPageWriter::HandleDataChange(Fid fid) {
-  page_cache_.MarkPagesStale(fid);
+  page_cache_.files.MarkPagesStale(fid);
   const std::shared_ptr<File> state = FindFile(fid);
   if (state && state->has_writable_open && !state->has_all_snapshots)
     invalidations_.Spawn(DropPagesWithoutSnapshot(fid, state));
@@ -83,20 +84,20 @@ Task<Status> MappedPageWriter::PrepareUncachedChange(Fid fid, uint64_t offset, u
   const TimePoint deadline = GetNow() + kWriteBackTimeout;
   GetOrCreateFile(fid)->has_uncached_change = true;
   FIRN_CO_RETURN_IF_ERROR(co_await StartSnapshots(fid, deadline));
-  co_return co_await page_cache_.WriteBack(fid, deadline, offset, length);
+  co_return co_await page_cache_.writebacks.WriteBack(fid, deadline, offset, length);
 }
 
 Task<> MappedPageWriter::DiscardRange(Fid fid, std::shared_ptr<File> state, Range range, TimePoint deadline,
                                       Future<bool> is_done) {
   const auto position = state->invalid_ranges.insert(state->invalid_ranges.end(), range);
-  std::ignore = co_await page_cache_.DropPages(fid, deadline, range.begin, range.end - range.begin);
+  std::ignore = co_await page_cache_.writebacks.DropPages(fid, deadline, range.begin, range.end - range.begin);
   state->invalid_ranges.erase(position);
   is_done.Set(true);
 }
 
 Task<> MappedPageWriter::UndoCachedWrite(Fid fid, uint64_t offset, uint64_t length) {
-  if (!page_cache_.HasPages(fid)) co_return;
-  page_cache_.MarkPagesStale(fid);
+  if (!page_cache_.files.HasPages(fid)) co_return;
+  page_cache_.files.MarkPagesStale(fid);
   const Future<bool> is_done;
   invalidations_.Spawn(DiscardRange(fid, GetOrCreateFile(fid), {offset, offset + length}, kNoDeadline, is_done));
   co_await is_done.TakeUntil(GetNow() + kLockedPageTimeout);
@@ -117,7 +118,7 @@ void MappedPageWriter::ReleaseWritebacks(File& file) {
 }
 
 Task<Status> MappedPageWriter::RunAllocation(Fid fid, Task<Status> allocation) {
-  if (!page_cache_.MayBeMappedForWriting(fid)) co_return co_await allocation;
+  if (!page_cache_.files.MayBeMappedForWriting(fid)) co_return co_await allocation;
   const std::shared_ptr<File> state = GetOrCreateFile(fid);
   Status status = co_await HoldWritebacks(*state, GetNow() + kRequestTimeout);
   if (status.ok()) status = co_await allocation;
@@ -127,7 +128,9 @@ Task<Status> MappedPageWriter::RunAllocation(Fid fid, Task<Status> allocation) {
 
 // No page can become dirty again before the reply, because a fill beyond the new size waits for the inode's lock.
 Task<Result<pb::Attributes>> MappedPageWriter::RunTruncation(Fid fid, Task<Result<pb::Attributes>> truncation) {
-  if (!page_cache_.MayBeMappedForWriting(fid)) co_return co_await truncation;
+  truncated_fids_.insert(fid);
+  const absl::Cleanup end_truncation = [&] { truncated_fids_.erase(truncated_fids_.find(fid)); };
+  if (!page_cache_.files.MayBeMappedForWriting(fid)) co_return co_await truncation;
   const std::shared_ptr<File> state = GetOrCreateFile(fid);
   const Status status = co_await HoldWritebacks(*state, GetNow() + kWriteBackTimeout);
   Result<pb::Attributes> attributes = status.ok() ? co_await truncation : Result<pb::Attributes>(status);
@@ -141,7 +144,7 @@ Task<Result<pb::Attributes>> MappedPageWriter::RunTruncation(Fid fid, Task<Resul
 
 Task<> MappedPageWriter::PrepareUnlock(Fid fid) {
   const std::shared_ptr<File> state = FindFile(fid);
-  std::ignore = co_await (state && state->takes_snapshots ? page_cache_.DropPages(fid) : page_cache_.WriteBack(fid));
+  std::ignore = co_await (state && state->takes_snapshots ? page_cache_.writebacks.DropPages(fid) : page_cache_.writebacks.WriteBack(fid));
   // Before Linux 6.16, that does not wait for a writeback that munmap has started.
   while (state && state->running_write_count > 0) co_await state->write_finished.Wait();
 }
@@ -154,7 +157,7 @@ Task<> MappedPageWriter::RecordLock(Fid fid, FileHandle file, pb::FileLock lock,
 }
 
 void MappedPageWriter::RecordClose(Fid fid) {
-  if (!page_cache_.IsOpen(fid)) files_.erase(fid);
+  if (!page_cache_.files.IsOpen(fid)) files_.erase(fid);
 }
 
 void MappedPageWriter::RecordFill(Fid fid, uint64_t offset, std::string_view data, uint64_t length) {
@@ -169,7 +172,7 @@ void MappedPageWriter::RecordFill(Fid fid, uint64_t offset, std::string_view dat
     state->generation_size += page_size;
   }
   if (state->generation_size <= kMaxGenerationSize || state->is_evicting) return;
-  if (state->has_uncached_change || client_.MayHaveOtherWriter(fid) || page_cache_.IsDroppingPages(fid)) {
+  if (state->has_uncached_change || client_.MayHaveOtherWriter(fid) || page_cache_.files.IsDroppingPages(fid)) {
     invalidations_.Spawn(EvictSnapshots(fid, state));
   } else {
     state->takes_snapshots = state->has_all_snapshots = false;
@@ -185,7 +188,7 @@ Task<> MappedPageWriter::EvictSnapshots(Fid fid, std::shared_ptr<File> state) {
   const uint64_t generation = state->generation++;
   state->generation_size = 0;
   state->is_evicting = true;
-  std::ignore = co_await page_cache_.DropPages(fid);
+  std::ignore = co_await page_cache_.writebacks.DropPages(fid);
   absl::erase_if(state->snapshots, [&](const auto& entry) { return entry.second.generation < generation; });
   state->is_evicting = false;
 }
@@ -239,18 +242,18 @@ std::vector<MappedPageWriter::Range> MappedPageWriter::FindChanges(const File& f
 Task<Status> MappedPageWriter::WritePages(Fid fid, FileHandle file, uint64_t offset, std::string_view data) {
   client_.RecordMapping(file);
   const std::shared_ptr<File> state = GetOrCreateFile(fid);
-  page_cache_.RecordWriteBack(fid, offset, data.size(), /*is_alone=*/state->running_write_count == 0);
-  const PageCache::Fill pages = {.offset = offset, .length = data.size()};
-  page_cache_.BeginWriteBack(fid, pages);
+  page_cache_.writebacks.RecordWriteBack(fid, offset, data.size(), /*is_alone=*/state->running_write_count == 0);
+  const PageFill pages = {.offset = offset, .length = data.size()};
+  page_cache_.writebacks.BeginWriteBack(fid, pages);
   std::string copy(data);
   while (state->hold_count > 0) co_await state->hold_ended.Wait();
   ++state->running_write_count;
   const Status status = co_await CommitPages(fid, *state, file, offset, std::move(copy));
-  page_cache_.EndWriteBack(fid, pages);
+  page_cache_.writebacks.EndWriteBack(fid, pages);
   --state->running_write_count;
   state->write_finished.NotifyAll();
   if (status.ok()) {
-    page_cache_.RecordCommittedWriteBack(fid);
+    page_cache_.writebacks.RecordCommittedWriteBack(fid);
   } else {
     spdlog::warn("the writeback of {} bytes at offset {} of FID {:#x} failed: {}", data.size(), offset, fid,
                  status.ToString());

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
 #include "client/client.h"
@@ -32,14 +33,16 @@ class MappedPageWriter {
   // See Client::SetRecallCallback.
   Task<bool> PrepareRecall(Fid fid, TimePoint deadline);
   // Whether PrepareUncachedChange would wait.
-  bool MayUndoChange(Fid fid) const { return page_cache_.MayBeMappedForWriting(fid); }
+  bool MayUndoChange(Fid fid) const { return page_cache_.files.MayBeMappedForWriting(fid); }
   // Precedes a direct write or a hole. The caller drops the range's pages again afterwards.
   Task<Status> PrepareUncachedChange(Fid fid, uint64_t offset, uint64_t length);
   // Precedes the reply to a failed cached write, whose bytes the kernel has copied into its pages.
   Task<> UndoCachedWrite(Fid fid, uint64_t offset, uint64_t length);
   // Runs the truncation of an open, during which the kernel does not hold back writebacks.
   Task<Result<pb::Attributes>> RunTruncation(Fid fid, Task<Result<pb::Attributes>> truncation);
-  // Runs a fallocate, during which the kernel does not hold them back either. They would name an outdated version.
+  // Writes can run meanwhile too, and no data version is known for those.
+  bool IsTruncating(Fid fid) const { return truncated_fids_.contains(fid); }
+  // Runs a fallocate, during which the kernel does not hold back writebacks either. They would name an outdated version.
   Task<Status> RunAllocation(Fid fid, Task<Status> allocation);
 
   // Precedes an unlock or a downgrade: commits the dirty pages.
@@ -117,6 +120,7 @@ class MappedPageWriter {
   Client& client_;
   PageCache& page_cache_;
   absl::flat_hash_map<Fid, std::shared_ptr<File>> files_;
+  absl::btree_multiset<Fid> truncated_fids_;
   TaskScope invalidations_;
 };
 

@@ -13,7 +13,7 @@ namespace {
 constexpr Fid kFid = 100;
 constexpr pid_t kThread = 7;
 constexpr pid_t kOtherThread = 8;
-constexpr PageCache::Handle kHandle = {.is_readable = true};
+constexpr CachedHandle kHandle = {.is_readable = true};
 
 // The kernel knows a file of 5 pages. Each ResizeCall fails, and no test causes a notification.
 class FillReplyTest : public testing::Test {
@@ -22,24 +22,24 @@ class FillReplyTest : public testing::Test {
     attributes_.set_fid(kFid);
     attributes_.set_mode(S_IFREG);
     attributes_.set_size(5 * GetPageSize());
-    cache_.RecordLookup(kFid, attributes_.size());
+    cache_.files.RecordLookup(kFid, attributes_.size());
     OpenFile(ReplyKind::kCreate);
   }
 
   void OpenFile(ReplyKind kind) {
-    EXPECT_TRUE(loop_.RunUntilComplete(cache_.PrepareOpen(attributes_, kHandle, kind, kThread)).ok());
+    EXPECT_TRUE(loop_.RunUntilComplete(cache_.replies.PrepareOpen(attributes_, kHandle, kind, kThread)).ok());
   }
 
   void TruncateFile(uint64_t size, pid_t thread = kThread) {
     attributes_.set_size(size);
-    EXPECT_TRUE(loop_.RunUntilComplete(cache_.PrepareReply(attributes_, ReplyKind::kTruncate, thread)).ok());
+    EXPECT_TRUE(loop_.RunUntilComplete(cache_.replies.PrepareReply(attributes_, ReplyKind::kTruncate, thread)).ok());
   }
 
   // For a fill of the first `page_count` pages whose data ends at `end`.
   bool IsFillAccepted(uint64_t page_count, uint64_t end, pid_t thread = kThread) {
-    const PageCache::Fill fill = {0, page_count * GetPageSize(), GetNow()};
-    return loop_.RunUntilComplete(cache_.PrepareFillReply(kFid, fill, end, thread, cache_.GetSizeBound(kFid),
-                                                          kNoDeadline)) == PageCache::FillAction::kReply;
+    const PageFill fill = {0, page_count * GetPageSize(), GetNow()};
+    return loop_.RunUntilComplete(cache_.replies.PrepareFillReply(kFid, fill, end, thread, cache_.files.GetSizeBound(kFid),
+                                                          kNoDeadline)) == FillAction::kReply;
   }
 
   SystemLoop loop_;
@@ -63,28 +63,28 @@ TEST_F(FillReplyTest, OnlyAPageFillOfTheSameThreadConfirmsATruncation) {
 }
 
 TEST_F(FillReplyTest, PageFillThatPrecedesATruncationDoesNotConfirmIt) {
-  const PageCache::Fill fill = {0, GetPageSize(), GetNow() - 1ms};
+  const PageFill fill = {0, GetPageSize(), GetNow() - 1ms};
   TruncateFile(100);
   EXPECT_NE(
-      loop_.RunUntilComplete(cache_.PrepareFillReply(kFid, fill, 100, kThread, cache_.GetSizeBound(kFid), kNoDeadline)),
-      PageCache::FillAction::kReply);
+      loop_.RunUntilComplete(cache_.replies.PrepareFillReply(kFid, fill, 100, kThread, cache_.files.GetSizeBound(kFid), kNoDeadline)),
+      FillAction::kReply);
 }
 
 TEST_F(FillReplyTest, DataThatAPendingTruncationWouldZeroIsHeldBack) {
   TruncateFile(100);
   EXPECT_FALSE(IsFillAccepted(1, GetPageSize(), kOtherThread));
-  cache_.RecordFlush(kFid, kThread);
+  cache_.files.RecordFlush(kFid, kThread);
   EXPECT_TRUE(IsFillAccepted(1, GetPageSize(), kOtherThread));
 }
 
 TEST_F(FillReplyTest, SizeOfAnEarlierLookupCountsUntilTheKernelForgetsTheInode) {
   attributes_.set_size(0);
-  cache_.RecordClose(kFid, kHandle);
+  cache_.files.RecordClose(kFid, kHandle);
   OpenFile(ReplyKind::kLookup);
   EXPECT_FALSE(IsFillAccepted(1, 0));
 
-  cache_.RecordClose(kFid, kHandle);
-  cache_.Forget(kFid, 1);
+  cache_.files.RecordClose(kFid, kHandle);
+  cache_.files.Forget(kFid, 1);
   OpenFile(ReplyKind::kLookup);
   EXPECT_TRUE(IsFillAccepted(1, 0));
 }

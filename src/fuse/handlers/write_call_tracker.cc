@@ -1,8 +1,6 @@
-// The part of FileHandlers that joins the requests of one writing system call, and keeps the kernel's size valid for
-// an append that it cannot identify.
-#include <fcntl.h>
+#include "fuse/handlers/write_call_tracker.h"
 
-#include "fuse/handlers/file_handlers.h"
+#include "fuse/callers/submissions.h"
 
 namespace firn {
 namespace {
@@ -12,33 +10,31 @@ constexpr Duration kCallCheckInterval = 50ms;
 constexpr Duration kUnknownCallCheckInterval = 5ms;
 // For the next request of a call. Another mount's stat waits meanwhile, and may hold a lock that the probe needs.
 constexpr Duration kUnreservedCallTimeout = 1s;
-// A brief writer, such as `echo >file`, gets this long to close the file before another mount can open it for writing.
-constexpr Duration kUntraceableRecallDelay = 500ms;
 
 }  // namespace
 
-// Each segment of a writev(2) takes at least one of the pages of a direct request. A cached one ends at any byte at
-// which the buffer is not in memory.
-bool FileHandlers::MayBeSplitEarly(bool is_direct, size_t length) {
-  return !is_direct || length >= kMaxFuseWriteSize / GetPageSize();
-}
-
 // The kernel splits a larger write(2) into requests of the maximum number of pages, and marks none as the last. It can
 // split a cached one after any page.
-bool FileHandlers::MayBeSplit(bool is_direct, uint64_t offset, size_t length) {
+bool WriteCallTracker::MayBeSplit(bool is_direct, uint64_t offset, size_t length) {
   return length >= GetMinFullRequestSize() || (!is_direct && length > 0 && (offset + length) % GetPageSize() == 0);
 }
 
-bool FileHandlers::ContinuesCall(FileHandle file, const PageCache::Write& write) const {
+// Each segment of a writev(2) takes at least one of the pages of a direct request. A cached one ends at any byte at
+// which the buffer is not in memory.
+bool WriteCallTracker::MayBeSplitEarly(bool is_direct, size_t length) {
+  return !is_direct || length >= kMaxFuseWriteSize / GetPageSize();
+}
+
+bool WriteCallTracker::ContinuesCall(FileHandle file, const PageWrite& write) const {
   const std::optional<IncompleteAppend>& append = files_.at(file).append;
   return append && append->thread == write.thread && append->next_offset == write.offset;
 }
 
-bool FileHandlers::ContinuesAppend(FileHandle file, const PageCache::Write& write) const {
+bool WriteCallTracker::ContinuesAppend(FileHandle file, const PageWrite& write) const {
   return ContinuesCall(file, write) && files_.at(file).append->is_append;
 }
 
-Task<std::optional<WriteCall>> FileHandlers::FindAppendingCall(FileHandle file, PageCache::Write write,
+Task<std::optional<WriteCall>> WriteCallTracker::FindAppendingCall(FileHandle file, PageWrite write,
                                                                std::string_view data) {
   std::optional<WriteCall> call = co_await ReadWriteCall(write.thread, write.has_direct_flag);
   if (call || !write.is_append || !MayBeSplit(write.is_direct, write.offset, data.size())) co_return call;
@@ -52,7 +48,7 @@ Task<std::optional<WriteCall>> FileHandlers::FindAppendingCall(FileHandle file, 
   co_return call;
 }
 
-Task<Status> FileHandlers::WriteCallPart(FileHandle file, PageCache::Write write, std::string_view data,
+Task<Status> WriteCallTracker::WriteCallPart(FileHandle file, PageWrite write, std::string_view data,
                                          WriteOptions options) {
   bool is_continuation = ContinuesCall(file, write) && files_.at(file).append->is_append == write.is_append;
   const std::optional<IncompleteAppend> previous = std::exchange(files_.at(file).append, std::nullopt);
@@ -96,7 +92,7 @@ Task<Status> FileHandlers::WriteCallPart(FileHandle file, PageCache::Write write
                                             : WriteAtOffset(file, write.offset, data, options));
   // Another mount's change has followed the previous request. If this one is of the same call, that is now short.
   if (status.code() == pb::STALE && write.is_append && is_continuation && !call &&
-      co_await page_cache_.IsNewWriteCall(fid, write.offset)) {
+      co_await page_cache_.writes.IsNewWriteCall(fid, write.offset)) {
     client_.EndAppend(file);
     status = co_await client_.Append(file, data, options);
   } else if (status.code() == pb::STALE && !write.is_append && is_continuation && !call) {
@@ -115,8 +111,25 @@ Task<Status> FileHandlers::WriteCallPart(FileHandle file, PageCache::Write write
   co_return Status();
 }
 
+// FollowTruncation keeps the kernel's size from exceeding the file's, unless this mount has stalled.
+Task<Status> WriteCallTracker::WriteAtOffset(FileHandle file, uint64_t offset, std::string_view data,
+                                         WriteOptions options) {
+  const Fid fid = files_.at(file).fid;
+  if (!options.must_not_leave_gap) co_return co_await client_.Write(file, offset, data, options);
+  Status status(pb::STALE, "the write may have RWF_APPEND, and another mount has shortened the file");
+  if (offset <= client_.GetExpectedSize(file)) {
+    status = co_await client_.Write(file, offset, data, options);
+  } else if ((co_await page_cache_.probes.SampleSize(fid)).value_or(offset) != offset) {
+    // Neither this request nor the first of its call is at the kernel's size.
+    options.must_not_leave_gap = false;
+    status = co_await client_.Write(file, offset, data, options);
+  }
+  if (status.code() == pb::STALE) page_cache_.resizer.StartResize(fid);
+  co_return status;
+}
+
 // No request is marked as the last. A call can also end before its length: with EFAULT, at RLIMIT_FSIZE or by a signal.
-Task<> FileHandlers::WatchAppends(Fid fid) {
+Task<> WriteCallTracker::WatchAppends(Fid fid) {
   const auto find_append = [&]() -> const IncompleteAppend* {
     const auto state = files_.find(appending_files_.at(fid));
     return state != files_.end() && state->second.append ? &*state->second.append : nullptr;
@@ -129,7 +142,7 @@ Task<> FileHandlers::WatchAppends(Fid fid) {
       co_await Sleep(kCallCheckInterval);
       continue;
     }
-    if (co_await page_cache_.GetProbes().AcquireLock(fid)) continue;
+    if (co_await page_cache_.probes.AcquireLock(fid)) continue;
     // The mount point is covered, so a timeout has to do.
     co_await Sleep(kCallCheckInterval);
     append = find_append();
@@ -139,13 +152,13 @@ Task<> FileHandlers::WatchAppends(Fid fid) {
   appending_files_.erase(fid);
 }
 
-void FileHandlers::EndAppend(FileHandle file) {
+void WriteCallTracker::EndAppend(FileHandle file) {
   files_.at(file).append.reset();
   client_.EndAppend(file);
 }
 
 // The other mount's change must not land inside a write. The next part of that, if any, takes a reservation.
-Task<bool> FileHandlers::PrepareRecall(Fid fid, TimePoint deadline) {
+Task<bool> WriteCallTracker::PrepareRecall(Fid fid, TimePoint deadline) {
   if (unreserved_calls_.contains(fid)) tasks_.Spawn(ProbeUnreservedCall(fid));
   TimePoint request_time = GetNow();
   while (unreserved_calls_.contains(fid) && GetNow() < std::min(deadline, request_time + kUnreservedCallTimeout)) {
@@ -156,40 +169,28 @@ Task<bool> FileHandlers::PrepareRecall(Fid fid, TimePoint deadline) {
 }
 
 // If the probe gets the lock, HandleInodeLock ends the call.
-Task<> FileHandlers::ProbeUnreservedCall(Fid fid) {
-  if (co_await page_cache_.GetProbes().AcquireLock(fid)) co_return;
+Task<> WriteCallTracker::ProbeUnreservedCall(Fid fid) {
+  if (co_await page_cache_.probes.AcquireLock(fid)) co_return;
   co_await Sleep(kCallCheckInterval);  // The mount point is covered, so a timeout has to do.
   EndUnreservedCall(fid);
 }
 
-void FileHandlers::EndUnreservedCall(Fid fid) {
+void WriteCallTracker::EndUnreservedCall(Fid fid) {
   if (unreserved_calls_.erase(fid) > 0) unreserved_call_ended_.NotifyAll();
 }
 
-Task<> FileHandlers::HandleInodeLock(Fid fid, bool is_probe) {
+void WriteCallTracker::RecordReply(Fid fid) {
+  if (const auto call = unreserved_calls_.find(fid); call != unreserved_calls_.end()) call->second.is_request_running = false;
+}
+
+void WriteCallTracker::RecordClose(Fid fid, FileHandle file) {
+  if (unreserved_calls_.contains(fid) && unreserved_calls_.at(fid).file == file) EndUnreservedCall(fid);
+}
+
+void WriteCallTracker::EndCalls(Fid fid) {
   EndUnreservedCall(fid);
   const auto appending = appending_files_.find(fid);
   if (appending != appending_files_.end() && files_.contains(appending->second)) EndAppend(appending->second);
-  const auto truncation = followed_truncations_.find(fid);
-  if (!is_probe && truncation != followed_truncations_.end() && std::exchange(truncation->second, false))
-    co_await client_.WaitForTruncation(fid);
-}
-
-void FileHandlers::RecordOpener(Request& request, int flags) {
-  if ((flags & O_ACCMODE) == O_RDONLY || (flags & O_APPEND) != 0 || request.IsTraceable()) return;
-  request.SetRecallDelay(kUntraceableRecallDelay);
-  client_.SetTruncationCallback([this](Fid fid) {
-    if (followed_truncations_.insert_or_assign(fid, true).second) tasks_.Spawn(FollowTruncation(fid));
-  });
-}
-
-// A call that is already running may be past the lock.
-Task<> FileHandlers::FollowTruncation(Fid fid) {
-  while (followed_truncations_.at(fid)) {
-    if (page_cache_.IsOpen(fid) && co_await page_cache_.StartResize(fid).Take() == 0) continue;
-    if (std::exchange(followed_truncations_.at(fid), false)) co_await client_.WaitForTruncation(fid);
-  }
-  followed_truncations_.erase(fid);
 }
 
 }  // namespace firn

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "fuse/callers/fault_suspender.h"
+#include "fuse/handlers/mapped_page_writer.h"
+#include "fuse/handlers/open_file.h"
+#include "fuse/kernel/failed_fills.h"
+#include "runtime/worker_pool.h"
+
+namespace firn {
+
+// Serves the requests that read data. The parameters are those of fuse_lowlevel_ops.
+//
+// A direct read holds no kernel lock, and so may wait for a restore. A read of released data into the page cache starts
+// the restore and fails at once, and FaultSuspender turns that failure into a wait.
+class ReadHandlers {
+ public:
+  ReadHandlers(const ClusterConfig& config, Client& client, PageCache& page_cache, MappedPageWriter& mapped_pages, FaultSuspender& faults, OpenFileTable& files)
+ : config_(config), client_(client), page_cache_(page_cache), mapped_pages_(mapped_pages), faults_(faults), files_(files) {}
+
+  Task<> Read(fuse_req_t handle, fuse_file_info info, uint64_t offset, size_t length);
+  Task<> RefuseCopy(fuse_req_t handle, FileHandle source);
+
+ private:
+  Task<> FillPages(Request& request, FileHandle file, uint64_t offset, size_t length);
+  // As Client::Read, but it also times out for the sake of the calls that wait for the pages.
+  Task<Result<std::string>> ReadPages(const Request& request, FileHandle file, uint64_t offset, size_t length);
+  Task<> ReadDirectly(Request& request, FileHandle file, uint64_t offset, size_t length);
+  void SendReadReply(fuse_req_t handle, std::string data);
+
+  const ClusterConfig& config_;
+  Client& client_;
+  PageCache& page_cache_;
+  MappedPageWriter& mapped_pages_;
+  FaultSuspender& faults_;
+  OpenFileTable& files_;
+  FailedFills failed_fills_;
+  WorkerPool reply_threads_{"firn-reply", 8};
+};
+
+}  // namespace firn
