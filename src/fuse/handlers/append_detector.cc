@@ -22,7 +22,8 @@ std::optional<WriteKind> AppendDetector::ClassifyWrite(FileHandle file, const Pa
   // Such a write waits for its commit anyway, so its kind need not depend on the bounds of the kernel's size.
   if (!state.cache.has_untraceable_writer && client_.MayHaveOtherWriter(state.fid)) return std::nullopt;
   if (!is_at_kernel_size)
-    return page_cache_.writes.MayBeLostSize(state.fid, write.offset) ? std::nullopt : std::optional(WriteKind::kPositioned);
+    return page_cache_.writes.MayBeLostSize(state.fid, write.offset) ? std::nullopt
+                                                                     : std::optional(WriteKind::kPositioned);
   // The parts of a flagged append must share a commit. A cached write normally ends early only after a partial page.
   const bool is_first_part =
       write.length >= GetMinFullRequestSize() ||
@@ -31,8 +32,7 @@ std::optional<WriteKind> AppendDetector::ClassifyWrite(FileHandle file, const Pa
   return client_.IsSoleWriterAtEnd(file, write.offset) ? std::optional(WriteKind::kUninspected) : std::nullopt;
 }
 
-Task<WriteKind> AppendDetector::InspectWrite(FileHandle file, PageWrite write,
-                                                         std::string_view data) {
+Task<WriteKind> AppendDetector::InspectWrite(FileHandle file, PageWrite write, std::string_view data) {
   const Fid fid = files_.at(file).fid;
   const bool is_at_kernel_size = page_cache_.writes.MayBeKernelSize(fid, write.offset);
   const bool may_be_at_lost_size = page_cache_.writes.MayBeLostSize(fid, write.offset);
@@ -41,17 +41,18 @@ Task<WriteKind> AppendDetector::InspectWrite(FileHandle file, PageWrite write,
   if (!flags) {
     if (write_calls_.ContinuesAppend(file, write) && files_.at(file).append->call) co_return WriteKind::kAppend;
     if (!is_at_kernel_size) {
-      if (!may_be_at_lost_size || !co_await page_cache_.writes.IsLostSize(fid, write.offset)) co_return WriteKind::kPositioned;
+      if (!may_be_at_lost_size || !co_await page_cache_.writes.IsLostSize(fid, write.offset))
+        co_return WriteKind::kPositioned;
       // The shard can protect only committed data.
       std::ignore = co_await client_.FlushUnderLock(file, FlushMode::kClose, kRequestTimeout);
       files_.at(file).append_check_time = {};
     }
-    const std::optional<SubmittedWrite> submission =
-        co_await FindSubmittedWrite({.thread = write.thread,
-                                     .fid = fid,
-                                     .offset = write.offset,
-                                     .data = data,
-                                     .may_be_split = WriteCallTracker::MayBeSplit(write.is_direct, write.offset, write.length)});
+    const std::optional<SubmittedWrite> submission = co_await FindSubmittedWrite(
+        {.thread = write.thread,
+         .fid = fid,
+         .offset = write.offset,
+         .data = data,
+         .may_be_split = WriteCallTracker::MayBeSplit(write.is_direct, write.offset, write.length)});
     if (!submission) co_return WriteKind::kUnidentified;
     files_.at(file).submitted_length = submission->length;
     co_return submission->is_append ? WriteKind::kAppend : WriteKind::kPositioned;

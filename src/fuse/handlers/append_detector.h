@@ -19,8 +19,9 @@ enum class WriteKind {
 // journal/append-flag.md.
 class AppendDetector {
  public:
-  AppendDetector(Client& client, PageCache& page_cache, FaultSuspender& faults, OpenFileTable& files, WriteCallTracker& write_calls)
- : client_(client), page_cache_(page_cache), faults_(faults), files_(files), write_calls_(write_calls) {}
+  AppendDetector(Client& client, PageCache& page_cache, FaultSuspender& faults, OpenFileTable& files,
+                 WriteCallTracker& write_calls)
+      : client_(client), page_cache_(page_cache), faults_(faults), files_(files), write_calls_(write_calls) {}
   ~AppendDetector() { client_.SetTruncationCallback(nullptr); }
 
   // Unset if the caller has to be inspected.

@@ -24,7 +24,7 @@ class ContentTracker {
       const Result<InodeInfo> inode = co_await client_.GetAttributes(Caller(), fid);
       if (!inode.ok()) continue;
       co_await page_cache_.updater.FollowVersion(fid, {inode->attributes.size(), inode->attributes.data_version()},
-                                         /*drops_stale_pages=*/true);
+                                                 /*drops_stale_pages=*/true);
     }
   }
 

@@ -144,7 +144,8 @@ Task<Result<pb::Attributes>> MappedPageWriter::RunTruncation(Fid fid, Task<Resul
 
 Task<> MappedPageWriter::PrepareUnlock(Fid fid) {
   const std::shared_ptr<File> state = FindFile(fid);
-  std::ignore = co_await (state && state->takes_snapshots ? page_cache_.writebacks.DropPages(fid) : page_cache_.writebacks.WriteBack(fid));
+  std::ignore = co_await (state && state->takes_snapshots ? page_cache_.writebacks.DropPages(fid)
+                                                          : page_cache_.writebacks.WriteBack(fid));
   // Before Linux 6.16, that does not wait for a writeback that munmap has started.
   while (state && state->running_write_count > 0) co_await state->write_finished.Wait();
 }

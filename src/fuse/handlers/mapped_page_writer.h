@@ -42,7 +42,8 @@ class MappedPageWriter {
   Task<Result<pb::Attributes>> RunTruncation(Fid fid, Task<Result<pb::Attributes>> truncation);
   // Writes can run meanwhile too, and no data version is known for those.
   bool IsTruncating(Fid fid) const { return truncated_fids_.contains(fid); }
-  // Runs a fallocate, during which the kernel does not hold back writebacks either. They would name an outdated version.
+  // Runs a fallocate, during which the kernel does not hold back writebacks either. They would name an outdated
+  // version.
   Task<Status> RunAllocation(Fid fid, Task<Status> allocation);
 
   // Precedes an unlock or a downgrade: commits the dirty pages.

@@ -77,18 +77,19 @@ Task<Status> OpenHandlers::AddFile(const Request& request, OpenedFile& file, fus
   const bool is_appending = access_mode != O_RDONLY && (info.flags & O_APPEND) != 0;
   const bool reads_released_data = was_released && access_mode != O_WRONLY;
   const CachedHandle cache = {.open_version = file.attributes.data_version(),
-                                   .is_direct = is_appending || reads_released_data,
-                                   .is_readable = access_mode != O_WRONLY,
-                                   .is_writable = access_mode != O_RDONLY,
-                                   .has_direct_flag = (info.flags & O_DIRECT) != 0,
-                                   .has_untraceable_writer = access_mode != O_RDONLY && !request.IsTraceable()};
+                              .is_direct = is_appending || reads_released_data,
+                              .is_readable = access_mode != O_WRONLY,
+                              .is_writable = access_mode != O_RDONLY,
+                              .has_direct_flag = (info.flags & O_DIRECT) != 0,
+                              .has_untraceable_writer = access_mode != O_RDONLY && !request.IsTraceable()};
   files_[file.handle] = {.fid = file.attributes.fid(),
                          .cache = cache,
                          .was_released = was_released,
                          .is_executed = (info.flags & kExecuteFlag) != 0,
                          .writeback_errors = writeback_errors_.OpenDescriptor(file.attributes.fid())};
   if (cache.is_readable && cache.is_writable) mapping_registry_.AddHandle();
-  const Result<bool> keeps_pages = co_await page_cache_.replies.PrepareOpen(file.attributes, cache, kind, request.GetThread());
+  const Result<bool> keeps_pages =
+      co_await page_cache_.replies.PrepareOpen(file.attributes, cache, kind, request.GetThread());
   if (!keeps_pages.ok()) {
     co_await CloseFile(file.handle);
     co_return keeps_pages.status();

@@ -15,8 +15,19 @@ namespace firn {
 // reads could not wait does so in its open instead.
 class OpenHandlers {
  public:
-  OpenHandlers(const ClusterConfig& config, Client& client, const NodeTable& nodes, PageCache& page_cache, MappedPageWriter& mapped_pages, InodeReplier& replier, OpenFileTable& files, WritebackErrors& writeback_errors, WriteCallTracker& write_calls, AppendDetector& appends)
- : config_(config), client_(client), nodes_(nodes), page_cache_(page_cache), mapped_pages_(mapped_pages), replier_(replier), files_(files), writeback_errors_(writeback_errors), write_calls_(write_calls), appends_(appends) {}
+  OpenHandlers(const ClusterConfig& config, Client& client, const NodeTable& nodes, PageCache& page_cache,
+               MappedPageWriter& mapped_pages, InodeReplier& replier, OpenFileTable& files,
+               WritebackErrors& writeback_errors, WriteCallTracker& write_calls, AppendDetector& appends)
+      : config_(config),
+        client_(client),
+        nodes_(nodes),
+        page_cache_(page_cache),
+        mapped_pages_(mapped_pages),
+        replier_(replier),
+        files_(files),
+        writeback_errors_(writeback_errors),
+        write_calls_(write_calls),
+        appends_(appends) {}
 
   Task<> Create(fuse_req_t handle, EntryKey key, mode_t mode, fuse_file_info info);
   Task<> Open(fuse_req_t handle, Fid fid, fuse_file_info info);

@@ -14,8 +14,14 @@ namespace firn {
 // the restore and fails at once, and FaultSuspender turns that failure into a wait.
 class ReadHandlers {
  public:
-  ReadHandlers(const ClusterConfig& config, Client& client, PageCache& page_cache, MappedPageWriter& mapped_pages, FaultSuspender& faults, OpenFileTable& files)
- : config_(config), client_(client), page_cache_(page_cache), mapped_pages_(mapped_pages), faults_(faults), files_(files) {}
+  ReadHandlers(const ClusterConfig& config, Client& client, PageCache& page_cache, MappedPageWriter& mapped_pages,
+               FaultSuspender& faults, OpenFileTable& files)
+      : config_(config),
+        client_(client),
+        page_cache_(page_cache),
+        mapped_pages_(mapped_pages),
+        faults_(faults),
+        files_(files) {}
 
   Task<> Read(fuse_req_t handle, fuse_file_info info, uint64_t offset, size_t length);
   Task<> RefuseCopy(fuse_req_t handle, FileHandle source);

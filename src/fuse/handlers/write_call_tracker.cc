@@ -35,7 +35,7 @@ bool WriteCallTracker::ContinuesAppend(FileHandle file, const PageWrite& write) 
 }
 
 Task<std::optional<WriteCall>> WriteCallTracker::FindAppendingCall(FileHandle file, PageWrite write,
-                                                               std::string_view data) {
+                                                                   std::string_view data) {
   std::optional<WriteCall> call = co_await ReadWriteCall(write.thread, write.has_direct_flag);
   if (call || !write.is_append || !MayBeSplit(write.is_direct, write.offset, data.size())) co_return call;
   const std::optional<SubmittedWrite> submission = co_await FindSubmittedWrite({.thread = write.thread,
@@ -49,7 +49,7 @@ Task<std::optional<WriteCall>> WriteCallTracker::FindAppendingCall(FileHandle fi
 }
 
 Task<Status> WriteCallTracker::WriteCallPart(FileHandle file, PageWrite write, std::string_view data,
-                                         WriteOptions options) {
+                                             WriteOptions options) {
   bool is_continuation = ContinuesCall(file, write) && files_.at(file).append->is_append == write.is_append;
   const std::optional<IncompleteAppend> previous = std::exchange(files_.at(file).append, std::nullopt);
   const bool may_be_split = MayBeSplit(write.is_direct, write.offset, data.size());
@@ -113,7 +113,7 @@ Task<Status> WriteCallTracker::WriteCallPart(FileHandle file, PageWrite write, s
 
 // FollowTruncation keeps the kernel's size from exceeding the file's, unless this mount has stalled.
 Task<Status> WriteCallTracker::WriteAtOffset(FileHandle file, uint64_t offset, std::string_view data,
-                                         WriteOptions options) {
+                                             WriteOptions options) {
   const Fid fid = files_.at(file).fid;
   if (!options.must_not_leave_gap) co_return co_await client_.Write(file, offset, data, options);
   Status status(pb::STALE, "the write may have RWF_APPEND, and another mount has shortened the file");
@@ -180,7 +180,8 @@ void WriteCallTracker::EndUnreservedCall(Fid fid) {
 }
 
 void WriteCallTracker::RecordReply(Fid fid) {
-  if (const auto call = unreserved_calls_.find(fid); call != unreserved_calls_.end()) call->second.is_request_running = false;
+  if (const auto call = unreserved_calls_.find(fid); call != unreserved_calls_.end())
+    call->second.is_request_running = false;
 }
 
 void WriteCallTracker::RecordClose(Fid fid, FileHandle file) {

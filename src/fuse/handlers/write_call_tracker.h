@@ -9,9 +9,9 @@ namespace firn {
 class WriteCallTracker {
  public:
   WriteCallTracker(Client& client, PageCache& page_cache, MappedPageWriter& mapped_pages, OpenFileTable& files)
- : client_(client), page_cache_(page_cache), mapped_pages_(mapped_pages), files_(files) {
-client.SetRecallCallback([this](Fid fid, TimePoint deadline) { return PrepareRecall(fid, deadline); });
-}
+      : client_(client), page_cache_(page_cache), mapped_pages_(mapped_pages), files_(files) {
+    client.SetRecallCallback([this](Fid fid, TimePoint deadline) { return PrepareRecall(fid, deadline); });
+  }
   ~WriteCallTracker() { client_.SetRecallCallback(nullptr); }
 
   // Whether another request of the same write(2) may follow, unless its buffer is a vector or is being paged in.

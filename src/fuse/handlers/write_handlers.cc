@@ -56,11 +56,13 @@ Task<> WriteHandlers::Write(fuse_req_t handle, fuse_file_info info, uint64_t off
       if (copy.empty()) data = copy = data;
       may_be_delayed = co_await limiter_.MayDelayWrite(request, info, offset, length);
       if (co_await limiter_.ShouldEndWriteCall(request, info, length)) written_length = GetPageSize();
-      is_restarted = co_await limiter_.RestartWriteCall(request, info, length, /*may_end_call=*/written_length < length);
+      is_restarted =
+          co_await limiter_.RestartWriteCall(request, info, length, /*may_end_call=*/written_length < length);
     }
     if (is_restarted) {
       status = Status(pb::STALE, "the write is restarted behind a call that waits for the file's lock");
-    } else if (!request.IsRejected() || write_calls_.ContinuesAppend(info.fh, {.thread = request.GetThread(), .offset = offset})) {
+    } else if (!request.IsRejected() ||
+               write_calls_.ContinuesAppend(info.fh, {.thread = request.GetThread(), .offset = offset})) {
       // The later parts of an append cannot be refused alone.
       status = co_await WriteData(request, info, offset, data.substr(0, written_length), may_be_delayed);
     }
@@ -80,15 +82,15 @@ Task<> WriteHandlers::Write(fuse_req_t handle, fuse_file_info info, uint64_t off
 }
 
 Task<Status> WriteHandlers::WriteData(const Request& request, const fuse_file_info& info, uint64_t offset,
-                                     std::string_view data, bool may_be_delayed) {
-    OpenFile& state = files_.at(info.fh);
+                                      std::string_view data, bool may_be_delayed) {
+  OpenFile& state = files_.at(info.fh);
   const Fid fid = state.fid;
   PageWrite write = {.thread = request.GetThread(),
-                            .offset = offset,
-                            .length = data.size(),
-                            .is_direct = state.cache.is_direct,
-                            .is_append = (info.flags & O_APPEND) != 0,
-                            .has_direct_flag = (info.flags & O_DIRECT) != 0};
+                     .offset = offset,
+                     .length = data.size(),
+                     .is_direct = state.cache.is_direct,
+                     .is_append = (info.flags & O_APPEND) != 0,
+                     .has_direct_flag = (info.flags & O_DIRECT) != 0};
   if (!state.append) FIRN_CO_RETURN_IF_ERROR(state.sync_write_errors.TakeWriteError());
   const bool checks_position = write.is_direct && !write.is_append && request.HasIoUringDefect();
   std::string copy;
@@ -144,8 +146,8 @@ Task<Status> WriteHandlers::WriteData(const Request& request, const fuse_file_in
     write_calls_.EndUnreservedCall(fid);
   } else {
     write_calls_.EndAppend(info.fh);
-    const bool may_continue =
-        WriteCallTracker::MayBeSplit(write.is_direct, offset, data.size()) || WriteCallTracker::MayBeSplitEarly(write.is_direct, data.size());
+    const bool may_continue = WriteCallTracker::MayBeSplit(write.is_direct, offset, data.size()) ||
+                              WriteCallTracker::MayBeSplitEarly(write.is_direct, data.size());
     if (may_continue) write_calls_.BeginUnreservedCall(fid, info.fh);
     FIRN_CO_RETURN_IF_ERROR(co_await write_calls_.WriteAtOffset(info.fh, offset, data, options));
     if (!may_continue) write_calls_.EndUnreservedCall(fid);

@@ -11,8 +11,18 @@ namespace firn {
 // Serves the requests that write and commit data. The parameters are those of fuse_lowlevel_ops.
 class WriteHandlers {
  public:
-  WriteHandlers(const ClusterConfig& config, Client& client, PageCache& page_cache, MappedPageWriter& mapped_pages, OpenFileTable& files, WritebackErrors& writeback_errors, WriteCallTracker& write_calls, AppendDetector& appends, WriteLimiter& limiter)
- : config_(config), client_(client), page_cache_(page_cache), mapped_pages_(mapped_pages), files_(files), writeback_errors_(writeback_errors), write_calls_(write_calls), appends_(appends), limiter_(limiter) {}
+  WriteHandlers(const ClusterConfig& config, Client& client, PageCache& page_cache, MappedPageWriter& mapped_pages,
+                OpenFileTable& files, WritebackErrors& writeback_errors, WriteCallTracker& write_calls,
+                AppendDetector& appends, WriteLimiter& limiter)
+      : config_(config),
+        client_(client),
+        page_cache_(page_cache),
+        mapped_pages_(mapped_pages),
+        files_(files),
+        writeback_errors_(writeback_errors),
+        write_calls_(write_calls),
+        appends_(appends),
+        limiter_(limiter) {}
 
   // `data` is valid until the task first suspends.
   Task<> Write(fuse_req_t handle, fuse_file_info info, uint64_t offset, std::string_view data);

@@ -10,7 +10,7 @@ namespace firn {
 class WriteLimiter {
  public:
   WriteLimiter(const ClusterConfig& config, FaultSuspender& faults, OpenFileTable& files)
- : config_(config), faults_(faults), files_(files) {}
+      : config_(config), faults_(faults), files_(files) {}
 
   // Whether the throttle may delay this request.
   Task<bool> MayDelayWrite(const Request& request, fuse_file_info info, uint64_t offset, size_t length);
@@ -26,7 +26,6 @@ class WriteLimiter {
   // A restarted thread can take the lock again before the woken waiter has a CPU.
   static constexpr int kMaxWriteRestartCount = 8;
   static constexpr size_t kMaxRestartedThreadCount = 16384;
-
 
   const ClusterConfig& config_;
   FaultSuspender& faults_;

@@ -87,14 +87,13 @@ bool CachedFile::NeedsLockToGrow() const { return has_cached_append || has_untra
 // This mount's own commits change the version too, and leave its pages valid.
 bool CachedFile::HasStalePages(uint64_t data_version) const {
   if (open_count == 0 || !has_pages) return false;
-  return is_marked_stale || (!was_written && !IsMappable() &&
-                                  cached_version != data_version && pending_version != data_version);
+  return is_marked_stale ||
+         (!was_written && !IsMappable() && cached_version != data_version && pending_version != data_version);
 }
 
 bool CachedFile::IsSizeOutdated() const {
   const FileVersion& version = announced_version;
-  return HasReader() && version.size > min_size &&
-         (IsUpdating() || version.data_version > size_version);
+  return HasReader() && version.size > min_size && (IsUpdating() || version.data_version > size_version);
 }
 
 bool CachedFile::IsSafeFill(const PageFill& fill, uint64_t end) const {

@@ -164,8 +164,7 @@ struct CachedFile {
   // The kernel drops all pages if it applies a new mtime, also one of this mount's own writes.
   // It would write each dirty one separately while the caller waits.
   bool MustHideMtime(const pb::Attributes& attributes) const {
-    return has_pages && writer_count > 0 &&
-           (was_written || (IsMappable() && attributes.mtime() != kernel_mtime));
+    return has_pages && writer_count > 0 && (was_written || (IsMappable() && attributes.mtime() != kernel_mtime));
   }
 };
 

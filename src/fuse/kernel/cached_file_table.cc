@@ -1,6 +1,5 @@
 #include "fuse/kernel/cached_file_table.h"
 
-
 namespace firn {
 namespace {
 
@@ -43,7 +42,8 @@ void CachedFileTable::Forget(Fid fid, uint64_t lookup_count) {
   if (inode->second.lookup_count > 0) return;
   kernel_inodes_.erase(inode);
   // The kernel has dropped the pages.
-  if (const CachedFile* file = closed_files_.Find(fid); file != nullptr && !file->IsUpdating()) closed_files_.Erase(fid);
+  if (const CachedFile* file = closed_files_.Find(fid); file != nullptr && !file->IsUpdating())
+    closed_files_.Erase(fid);
 }
 
 CachedFile* CachedFileTable::FindFile(Fid fid) {
@@ -75,8 +75,7 @@ void CachedFileTable::RecordClose(Fid fid, const CachedHandle& handle) {
   if (inode != kernel_inodes_.end()) inode->second.max_size = file.GetSizeBound();
   file.unconfirmed_size = 0;
   file.pending_size.reset();
-  file.has_direct_writer = file.was_written = file.has_failed_write =
-      false;
+  file.has_direct_writer = file.was_written = file.has_failed_write = false;
   if (file.has_pages || file.IsUpdating()) closed_files_.Update(fid) = std::move(file);
   open_files_.erase(fid);
 }

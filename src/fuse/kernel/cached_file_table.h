@@ -12,8 +12,7 @@ namespace firn {
 // What the kernel has of each regular file.
 class CachedFileTable {
  public:
-  explicit CachedFileTable(KernelNotifier& notifier)
- : notifier_(notifier) {}
+  explicit CachedFileTable(KernelNotifier& notifier) : notifier_(notifier) {}
 
   // These follow the sizes that the kernel has got for a regular file. Forget releases the lookups of RecordLookup.
   void RecordLookup(Fid fid, uint64_t size);
@@ -70,7 +69,6 @@ class CachedFileTable {
     uint64_t reply_size = 0;  // See RecordAppliedSize.
     TimePoint reply_expiry;
   };
-
 
   KernelNotifier& notifier_;
   absl::flat_hash_map<Fid, KernelInode> kernel_inodes_;

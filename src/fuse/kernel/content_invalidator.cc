@@ -18,7 +18,7 @@ constexpr Duration kPageQueryTimeout = 100ms;
 // this acknowledgement. So the changed pages are dropped separately: a store to an outdated page could restore a byte
 // of its snapshot, and would then not be written.
 Task<pb::PageState> ContentInvalidator::InvalidateContent(Fid fid, FileVersion version,
-                                                 std::vector<pb::ByteRange> changed_ranges) {
+                                                          std::vector<pb::ByteRange> changed_ranges) {
   const bool has_reader = files_.IsOpen(fid) && files_.GetOpenFile(fid).HasReader();
   if (!has_reader && version.data_version != 0) files_.RecordUnappliedVersion(fid, version);
   if (!files_.IsOpen(fid)) co_return pb::PageState();
@@ -26,7 +26,8 @@ Task<pb::PageState> ContentInvalidator::InvalidateContent(Fid fid, FileVersion v
   FileVersion& announced = files_.GetOpenFile(fid).announced_version;
   if (has_reader && version.data_version > announced.data_version) announced = version;
   std::optional<Future<int>>& latest_drop = files_.GetOpenFile(fid).content_drop;
-  if (std::exchange(files_.GetOpenFile(fid).has_new_pages, false)) latest_drop = notifier_.StartPageInvalidation(fid, 0, 0);
+  if (std::exchange(files_.GetOpenFile(fid).has_new_pages, false))
+    latest_drop = notifier_.StartPageInvalidation(fid, 0, 0);
   const std::optional<Future<int>> drop = latest_drop;
   const auto has_pages = [&] { return drop && !drop->IsReady(); };
   std::vector<RangeDrop> range_drops;

@@ -11,7 +11,7 @@ namespace firn {
 class ContentInvalidator {
  public:
   ContentInvalidator(KernelNotifier& notifier, CachedFileTable& files, SizeUpdater& updater)
- : notifier_(notifier), files_(files), updater_(updater) {}
+      : notifier_(notifier), files_(files), updater_(updater) {}
 
   // Drops the pages after another mount's change, and raises the size to that of `version`, which may be unset.
   Task<pb::PageState> InvalidateContent(Fid fid, FileVersion version, std::vector<pb::ByteRange> changed_ranges);

@@ -89,7 +89,8 @@ bool InodeLockMonitor::MayBeLocked(Fid fid, pid_t thread) const {
   const auto position = files_.find(fid);
   if (position == files_.end()) return false;
   const File& file = position->second;
-  return !file.request_start_times.empty() || (file.last_thread != thread && !file.IsIdle() && page_cache_.files.IsOpen(fid));
+  return !file.request_start_times.empty() ||
+         (file.last_thread != thread && !file.IsIdle() && page_cache_.files.IsOpen(fid));
 }
 
 Task<bool> InodeLockMonitor::HasLongQueue(Fid fid, Fid parent, bool is_rename) {

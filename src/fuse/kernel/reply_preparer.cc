@@ -25,7 +25,8 @@ bool IsResize(ReplyKind kind) { return kind == ReplyKind::kResize || kind == Rep
 
 }  // namespace
 
-Task<Result<bool>> ReplyPreparer::PrepareOpen(pb::Attributes& attributes, CachedHandle handle, ReplyKind kind, pid_t thread) {
+Task<Result<bool>> ReplyPreparer::PrepareOpen(pb::Attributes& attributes, CachedHandle handle, ReplyKind kind,
+                                              pid_t thread) {
   const Fid fid = attributes.fid();
   if (!files_.IsOpen(fid)) {
     CachedFile& file = files_.AddOpenFile(attributes, thread);
@@ -52,7 +53,7 @@ Task<Result<bool>> ReplyPreparer::PrepareOpen(pb::Attributes& attributes, Cached
   if (kind != ReplyKind::kLookup) {
     FIRN_CO_RETURN_IF_ERROR(co_await PrepareReply(attributes, kind, thread));
   } else if (!co_await updater_.Synchronize(fid, attributes.size(), handle.open_version, /*drops_stale_pages=*/false,
-                                   GetNow() + kRequestTimeout / 2)) {
+                                            GetNow() + kRequestTimeout / 2)) {
     co_return Status(pb::TIMED_OUT, "slow reads keep the kernel's pages of the file locked");
   }
   if (const FileVersion* version = files_.FindUnappliedVersion(fid);
@@ -133,8 +134,9 @@ Task<Status> ReplyPreparer::PrepareReply(pb::Attributes& attributes, ReplyKind k
   const bool drops_stale_pages = kind == ReplyKind::kStatus || (IsConditional(kind) && !may_shrink);
   const bool holds_no_lock = kind == ReplyKind::kStatus || kind == ReplyKind::kFileSize;
   const TimePoint start_time = GetNow();
-  bool is_synchronized = co_await updater_.Synchronize(fid, kind == ReplyKind::kTruncate ? 0 : size, version, drops_stale_pages,
-                                              start_time + (holds_no_lock ? SizeUpdater::kUpdateTimeout : Resizer::kLockedUpdateTimeout));
+  bool is_synchronized = co_await updater_.Synchronize(
+      fid, kind == ReplyKind::kTruncate ? 0 : size, version, drops_stale_pages,
+      start_time + (holds_no_lock ? SizeUpdater::kUpdateTimeout : Resizer::kLockedUpdateTimeout));
   // A read waits as long for dirty pages as for data. lseek(2) holds the inode's lock.
   if (!is_synchronized && kind == ReplyKind::kFileSize && files_.MayHaveDirtyPages(fid) &&
       (co_await ReadSystemCall(thread)).number != SYS_lseek) {
@@ -179,7 +181,7 @@ Task<Status> ReplyPreparer::PrepareReply(pb::Attributes& attributes, ReplyKind k
 }
 
 Task<FillAction> ReplyPreparer::PrepareFillReply(Fid fid, PageFill fill, uint64_t end, pid_t thread,
-                                                        uint64_t earlier_bound, TimePoint deadline) {
+                                                 uint64_t earlier_bound, TimePoint deadline) {
   CachedFile* file = &files_.GetOpenFile(fid);
   if (file->IsSafeFill(fill, end)) co_return FillAction::kReply;
   // A thread does not wait for its read-ahead, which may therefore be older than the last reply to that thread.
@@ -279,7 +281,8 @@ Task<> ReplyPreparer::ProtectLastPage(Fid fid, uint64_t size, ReplyKind kind) {
   }
   resizer_.RecordResizingReply(fid, file, 0);
   const bool may_block = kind == ReplyKind::kTruncate && file.IsMappable();
-  co_await DropPageUnlessFilling(fid, offset, GetNow() + (may_block ? kDirtyPageTimeout : Resizer::kLockedUpdateTimeout));
+  co_await DropPageUnlessFilling(fid, offset,
+                                 GetNow() + (may_block ? kDirtyPageTimeout : Resizer::kLockedUpdateTimeout));
 }
 
 // A page that is being filled is not valid, so no reader has it, and IsSafeFill holds back its data.
@@ -315,8 +318,8 @@ Task<> ReplyPreparer::ResizeBesideTruncation(Fid fid, uint64_t data_version) {
     while (!result.IsReady()) {
       const Truncation* truncation = truncations_.Find(fid);
       if (truncation == nullptr) co_return;
-      const TimePoint deadline =
-          std::clamp(truncation->end_time, start_time, start_time + kRunningTruncationTimeout) + Resizer::kOptionalResizeTimeout;
+      const TimePoint deadline = std::clamp(truncation->end_time, start_time, start_time + kRunningTruncationTimeout) +
+                                 Resizer::kOptionalResizeTimeout;
       if (GetNow() >= deadline) co_return;
       co_await files_.GetNotifier().Wait(std::min(deadline, GetNow() + Resizer::kOptionalResizeTimeout));
     }

@@ -19,7 +19,7 @@ enum class FillAction {
 class ReplyPreparer {
  public:
   ReplyPreparer(KernelNotifier& notifier, CachedFileTable& files, Resizer& resizer, SizeUpdater& updater)
- : notifier_(notifier), files_(files), resizer_(resizer), updater_(updater) {}
+      : notifier_(notifier), files_(files), resizer_(resizer), updater_(updater) {}
 
   // Returns whether the kernel may keep its pages. If not, it drops them after it has the reply. `kind` is kCreate
   // or kLookup. RecordClose must follow, also after a failure.
@@ -46,8 +46,9 @@ class ReplyPreparer {
   // The latest of a file on this mount.
   struct Truncation {
     pid_t thread = 0;
-    TimePoint end_time;                          // kNoDeadline until the reply.
-    uint64_t resized_version = CachedFile::kUnknownVersion;  // The kernel's size is that of this data version or a later one.
+    TimePoint end_time;  // kNoDeadline until the reply.
+    uint64_t resized_version =
+        CachedFile::kUnknownVersion;  // The kernel's size is that of this data version or a later one.
   };
 
   // Whether a reply may lower the size. STALE if its caller can do without that only by repeating its call.

@@ -5,7 +5,6 @@
 namespace firn {
 namespace {
 
-
 // For the result of a ResizeCall: the file's shard was out of reach.
 bool IsTransientError(int error_number) { return error_number == EAGAIN || error_number == ETIMEDOUT; }
 
@@ -25,7 +24,8 @@ Future<int> Resizer::StartResize(Fid fid) {
 
 Task<> Resizer::WaitForResize(Fid fid, uint64_t size, TimePoint deadline) {
   const Future<int> result = StartResize(fid);
-  for (const CachedFile* file = files_.FindFile(fid); file != nullptr && file->GetSizeBound() > size; file = files_.FindFile(fid)) {
+  for (const CachedFile* file = files_.FindFile(fid); file != nullptr && file->GetSizeBound() > size;
+       file = files_.FindFile(fid)) {
     if (result.IsReady() || !co_await files_.GetNotifier().Wait(deadline)) break;
   }
 }
@@ -33,7 +33,8 @@ Task<> Resizer::WaitForResize(Fid fid, uint64_t size, TimePoint deadline) {
 Task<> Resizer::RaiseSizeUnderInodeLock(Fid fid, uint64_t size) {
   const TimePoint deadline = GetNow() + kLockedUpdateTimeout;
   // A call that is already running may have read an older size.
-  for (int call_count = 0; call_count < 2 && files_.FindFile(fid) != nullptr && files_.FindFile(fid)->min_size < size; ++call_count) {
+  for (int call_count = 0; call_count < 2 && files_.FindFile(fid) != nullptr && files_.FindFile(fid)->min_size < size;
+       ++call_count) {
     const Future<int> result = StartResize(fid);
     while (!result.IsReady()) {
       if (!co_await files_.GetNotifier().Wait(deadline)) co_return;

@@ -15,7 +15,7 @@ class Resizer {
   static constexpr Duration kLockedUpdateTimeout = 1s;
 
   Resizer(const std::filesystem::path& mount_point, dev_t device, CachedFileTable& files)
- : mount_point_(mount_point), device_(device), files_(files) {}
+      : mount_point_(mount_point), device_(device), files_(files) {}
 
   // Has the kernel's size set to the shard's, unless that is in progress. The result is 0 or an errno.
   Future<int> StartResize(Fid fid);

@@ -11,7 +11,7 @@ constexpr Duration kStoreTimeout = 250ms;
 }  // namespace
 
 Task<bool> SizeUpdater::Synchronize(Fid fid, uint64_t size, uint64_t data_version, bool drops_stale_pages,
-                                  TimePoint deadline) {
+                                    TimePoint deadline) {
   bool has_updated = false;
   for (CachedFile* file = files_.FindFile(fid); file != nullptr; file = files_.FindFile(fid)) {
     if (file->IsUpdating()) {
@@ -26,7 +26,7 @@ Task<bool> SizeUpdater::Synchronize(Fid fid, uint64_t size, uint64_t data_versio
         (is_current || file->is_marked_stale) && drops_stale_pages && file->HasStalePages(data_version);
     if ((!is_current || !file->MayBeBelow(size)) && !drops_all_pages) break;
     has_updated = true;
- file->update_state = CachedFile::UpdateState::kWaiting;
+    file->update_state = CachedFile::UpdateState::kWaiting;
     tasks_.Spawn(RunUpdate(fid, is_current ? size : 0, data_version, drops_all_pages));
   }
   co_return true;
@@ -126,7 +126,8 @@ Task<> SizeUpdater::PrepareAllocation(Fid fid, uint64_t end) {
   CachedFile& file = files_.GetOpenFile(fid);
   file.max_size = std::max(file.max_size, end);
   if (!file.has_pages) co_return;
-  co_await Synchronize(fid, end, file.size_version, /*drops_stale_pages=*/false, GetNow() + Resizer::kLockedUpdateTimeout);
+  co_await Synchronize(fid, end, file.size_version, /*drops_stale_pages=*/false,
+                       GetNow() + Resizer::kLockedUpdateTimeout);
 }
 
 Task<> SizeUpdater::Revalidate(pb::Attributes attributes) {

@@ -12,7 +12,7 @@ class SizeUpdater {
   static constexpr Duration kUpdateTimeout = kRequestTimeout / 2;
 
   SizeUpdater(KernelNotifier& notifier, CachedFileTable& files, Resizer& resizer)
- : notifier_(notifier), files_(files), resizer_(resizer) {}
+      : notifier_(notifier), files_(files), resizer_(resizer) {}
 
   // Waits until the kernel's size is at least `size`, and no page from before `data_version` is cached if
   // `drops_stale_pages`. Returns false at `deadline`.

@@ -1,6 +1,5 @@
 #include "fuse/kernel/write_tracker.h"
 
-
 namespace firn {
 namespace {
 
@@ -81,7 +80,8 @@ Task<> WriteTracker::DropWrittenPages(Fid fid, uint64_t offset, uint64_t length)
   files_.MarkPagesStale(fid);
   const uint64_t begin = (offset + GetPageSize() - 1) / GetPageSize() * GetPageSize();
   const uint64_t end = (offset + length) / GetPageSize() * GetPageSize();
-  if (begin < end) std::ignore = co_await writebacks_.DropPages(fid, GetNow() + kInvalidationTimeout, begin, end - begin);
+  if (begin < end)
+    std::ignore = co_await writebacks_.DropPages(fid, GetNow() + kInvalidationTimeout, begin, end - begin);
 }
 
 void WriteTracker::RecordFailedWrite(Fid fid) {

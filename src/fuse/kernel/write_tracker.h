@@ -11,7 +11,7 @@ namespace firn {
 class WriteTracker {
  public:
   WriteTracker(KernelNotifier& notifier, InodeProbes& probes, CachedFileTable& files, WritebackTracker& writebacks)
- : notifier_(notifier), probes_(probes), files_(files), writebacks_(writebacks) {}
+      : notifier_(notifier), probes_(probes), files_(files), writebacks_(writebacks) {}
 
   // Whether a write with RWF_APPEND could have `offset`. The size may have been raised since the kernel read it.
   bool MayBeKernelSize(Fid fid, uint64_t offset) const;

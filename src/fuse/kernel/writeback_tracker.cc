@@ -1,6 +1,5 @@
 #include "fuse/kernel/writeback_tracker.h"
 
-
 namespace firn {
 namespace {
 
@@ -37,7 +36,8 @@ void WritebackTracker::EndWriteBack(Fid fid, const PageFill& pages) {
 
 void WritebackTracker::RecordWriteBack(Fid fid, uint64_t offset, uint64_t length, bool is_alone) {
   files_.GetOpenFile(fid).was_written = true;
-  const bool is_invalidation = files_.IsDroppingPages(fid) || GetNow() < files_.GetOpenFile(fid).truncation_writeback_end;
+  const bool is_invalidation =
+      files_.IsDroppingPages(fid) || GetNow() < files_.GetOpenFile(fid).truncation_writeback_end;
   if (is_alone && length == GetPageSize() && is_invalidation)
     writeback_calls_.StartWriteback(fid, offset + length, /*keeps_leases=*/!files_.IsDroppingPages(fid));
 }

@@ -10,8 +10,9 @@ namespace firn {
 // Has the kernel write back and drop pages, and follows those writebacks.
 class WritebackTracker {
  public:
-  WritebackTracker(KernelNotifier& notifier, InodeProbes& probes, WritebackCalls& writeback_calls, CachedFileTable& files)
- : notifier_(notifier), probes_(probes), writeback_calls_(writeback_calls), files_(files) {}
+  WritebackTracker(KernelNotifier& notifier, InodeProbes& probes, WritebackCalls& writeback_calls,
+                   CachedFileTable& files)
+      : notifier_(notifier), probes_(probes), writeback_calls_(writeback_calls), files_(files) {}
 
   // Has the kernel write its dirty pages. A `length` of 0 means up to the end.
   Task<Status> WriteBack(Fid fid, TimePoint deadline = kNoDeadline, uint64_t offset = 0, uint64_t length = 0);

@@ -38,8 +38,8 @@ class FillReplyTest : public testing::Test {
   // For a fill of the first `page_count` pages whose data ends at `end`.
   bool IsFillAccepted(uint64_t page_count, uint64_t end, pid_t thread = kThread) {
     const PageFill fill = {0, page_count * GetPageSize(), GetNow()};
-    return loop_.RunUntilComplete(cache_.replies.PrepareFillReply(kFid, fill, end, thread, cache_.files.GetSizeBound(kFid),
-                                                          kNoDeadline)) == FillAction::kReply;
+    return loop_.RunUntilComplete(cache_.replies.PrepareFillReply(
+               kFid, fill, end, thread, cache_.files.GetSizeBound(kFid), kNoDeadline)) == FillAction::kReply;
   }
 
   SystemLoop loop_;
@@ -65,9 +65,9 @@ TEST_F(FillReplyTest, OnlyAPageFillOfTheSameThreadConfirmsATruncation) {
 TEST_F(FillReplyTest, PageFillThatPrecedesATruncationDoesNotConfirmIt) {
   const PageFill fill = {0, GetPageSize(), GetNow() - 1ms};
   TruncateFile(100);
-  EXPECT_NE(
-      loop_.RunUntilComplete(cache_.replies.PrepareFillReply(kFid, fill, 100, kThread, cache_.files.GetSizeBound(kFid), kNoDeadline)),
-      FillAction::kReply);
+  EXPECT_NE(loop_.RunUntilComplete(cache_.replies.PrepareFillReply(kFid, fill, 100, kThread,
+                                                                   cache_.files.GetSizeBound(kFid), kNoDeadline)),
+            FillAction::kReply);
 }
 
 TEST_F(FillReplyTest, DataThatAPendingTruncationWouldZeroIsHeldBack) {
