@@ -34,6 +34,15 @@ Task<bool> WaitForRemoteCommit(NamespaceReader& reader, const FileWriter& writer
 
 }  // namespace
 
+// The offset of a later write assumes the dropped data. An append leaves no gap.
+void OpenFiles::Handle::RecordRollbacks() {
+  const uint64_t count = file->writer.GetRollbackCount();
+  if (std::exchange(rollback_count, count) == count || !has_written) return;
+  const Status error(pb::IO_ERROR, "a recovery or a rollback of the metadata has dropped earlier writes");
+  spdlog::warn("FID {:#x} is incomplete: {}", file->fid, error.ToString());
+  is_appending ? errors->RecordFlushError(error) : errors->RecordLoss(error);
+}
+
 Task<Status> OpenFiles::Write(FileHandle handle, std::optional<uint64_t> offset, std::string_view data,
                               WriteOptions options) {
   const auto found = FindHandle(handle);
@@ -65,9 +74,11 @@ Task<Status> OpenFiles::Write(FileHandle handle, std::optional<uint64_t> offset,
     data = copy = data;
     co_await context_.uploader.WaitForBacklog();
   }
+  state.RecordRollbacks();
   if (!options.is_writeback) FIRN_CO_RETURN_IF_ERROR(state.errors->TakeWriteError());
   FIRN_CO_RETURN_IF_ERROR(state.file->locks.CheckLocksAreHeld());
   state.has_written = true;
+  state.is_appending = !offset;
 
   // Many programs ignore an error from close, so the write that does not fit must be the one that fails.
   const bool may_not_fit =
@@ -157,6 +168,9 @@ Task<Status> OpenFiles::FlushHandle(Handle& handle, FlushMode mode, std::optiona
     if (!co_await WaitForRemoteCommit(context_.reader, writer, fid, deadline))
       co_return Status(pb::TIMED_OUT, "another client's buffered writes may not be committed yet");
   }
+  if (handle.has_written)
+    FIRN_CO_RETURN_IF_ERROR(co_await writer.CheckForRollback(start_time + lock_timeout.value_or(kFileIoTimeout)));
+  handle.RecordRollbacks();
   Status error = mode == FlushMode::kSync
                      ? writer.GetWriteErrorSince(handle.reported_error_count)
                      : writer.GetErrorSince(std::max(handle.reported_error_count, handle.open_error_count));

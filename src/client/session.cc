@@ -350,6 +350,7 @@ Task<> Session::Poll(pb::PollRequest request) {
                                             kMaxSessionPollDuration);
       leader_clock_.AddSample(response->leader_time());
       ObserveTerm(response->term());
+      generation_ = std::max(generation_, response->generation());
       if (!is_current()) break;
       for (const pb::Revocation& revocation : response->revocations()) revocations_.Spawn(Revoke(revocation, 0s));
       if (response->has_grant()) {

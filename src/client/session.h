@@ -99,6 +99,9 @@ class Session {
   // The newest epoch that the shard has sent, or 0.
   uint64_t GetWriteEpoch() const { return write_epoch_; }
 
+  // The latest generation of the shard's history that a poll has shown.
+  uint32_t GetGeneration() const { return generation_; }
+
   // As of the last mutation; 0 before the first.
   uint64_t GetMaxInlineFileSize() const { return max_inline_file_size_; }
 
@@ -159,6 +162,7 @@ class Session {
   uint64_t term_ = 0;            // The term of the cached leases; 0 while they are being dropped.
   uint64_t announced_term_ = 0;  // The highest term that the shard has sent.
   uint64_t write_epoch_ = 0;
+  uint32_t generation_ = 0;
   uint64_t max_inline_file_size_ = 0;
   std::vector<uint64_t> acknowledged_sequences_;
   absl::btree_map<uint64_t, uint64_t> live_requests_;  // By request id: the handle sequence of a create, or 0.

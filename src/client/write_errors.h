@@ -15,11 +15,8 @@ class WriteErrors {
   // A write has failed, but may still be committed. Its caller may have seen only a short count, so the next write
   // fails too.
   void RecordUnknownOutcome(const Status& error) { error_ = next_write_error_ = error; }
-  // Successful writes are stored, but another client's read has missed them.
-  void RecordLateCommit(const Status& error) { error_ = error; }
-
-  // Records the data version of a commit with writes of the handle. Returns that of the previous one, or 0.
-  uint64_t ExchangeCommittedVersion(uint64_t version) { return std::exchange(committed_version_, version); }
+  // Later writes are safe, although earlier ones were missed by another client's read, misordered or dropped.
+  void RecordFlushError(const Status& error) { error_ = error; }
 
   // The error with which a write must fail.
   Status TakeWriteError() {
@@ -33,7 +30,6 @@ class WriteErrors {
   Status error_;
   Status loss_;
   Status next_write_error_;
-  uint64_t committed_version_ = 0;
 };
 
 }  // namespace firn

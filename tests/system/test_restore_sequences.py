@@ -147,6 +147,8 @@ def test_descriptor_that_stays_open_writes_and_reads_the_restored_file(cluster):
 
         assert os.fstat(file.fileno()).st_size == SIZE
         file.write(b"kept")
+        with pytest.raises(OSError, match="Input/output error"):  # It reports the dropped appends once.
+            os.fsync(file.fileno())
         os.fsync(file.fileno())
         assert call_within(30, os.pread, file.fileno(), 4 * SIZE, 0) == content + b"kept"
     cluster.restart_all()

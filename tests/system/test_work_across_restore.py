@@ -1,6 +1,7 @@
 """Writers, project moves and undeletes that a restore interrupts or repeats."""
 
 import contextlib
+import errno
 import itertools
 import json
 import os
@@ -10,6 +11,7 @@ import time
 
 import pytest
 
+from support.errors import get_errno
 from support.manifest import run_import
 from support.marks import expect_failure, requires_root
 from support.recovery import run_operator_command, swap_metadata_disks
@@ -122,18 +124,27 @@ def test_undeleted_file_keeps_the_name_of_its_renamed_replacement(cluster, is_re
     assert path.read_bytes() == b"original"
 
 
-@expect_failure("another mount's write after a restore hides a writer's gap", raises=pytest.fail.Exception)
 @pytest.mark.cluster_options(shards=1, meta_threads=1, movers=1, mounts=2, purge_delay="1h")
 def test_writer_learns_of_its_gap_after_a_write_on_another_mount(cluster):
-    """The control case is test_writer_learns_that_a_restore_has_dropped_its_data."""
-    path, other_path = (mount / "output" for mount in cluster.mounts)
-    with open(path, "wb", buffering=0) as file:
+    """One file for each next action of the writer, and one whose data the backup has."""
+    modes = {"write": "wb", "append": "ab", "idle": "wb", "backed_up": "wb"}
+    with contextlib.ExitStack() as stack:
+        files = {name: stack.enter_context(open(cluster.mounts[0] / name, mode, 0)) for name, mode in modes.items()}
+        files["backed_up"].write(b"a" * RECORD_SIZE)
+        os.fsync(files["backed_up"])
         run_operator_command(cluster, "backup", "create", cluster.scratch_directory / "backup")
-        file.write(b"a" * RECORD_SIZE)
-        os.fsync(file)
+        files["new"] = stack.enter_context(open(cluster.mounts[0] / "new", "wb", 0))
+        for name in ("write", "append", "idle", "new"):
+            files[name].write(b"a" * RECORD_SIZE)
+            os.fsync(files[name])
         restore_backup(cluster)
-        with open(other_path, "r+b") as other_file:
-            other_file.write(b"header")
-        file.write(b"b" * RECORD_SIZE)
-        with pytest.raises(OSError, match="Input/output error"):
-            os.fsync(file)
+        for name in modes:
+            with open(cluster.mounts[1] / name, "r+b") as other_file:
+                other_file.write(b"header")
+        (cluster.mounts[0] / "directory").mkdir()  # The mount has reached the restored shard.
+        assert get_errno(files["write"].write, b"b" * RECORD_SIZE) in (0, errno.EIO)
+        for name in ("append", "backed_up"):
+            files[name].write(b"b" * RECORD_SIZE)
+        error_numbers = {name: get_errno(os.fsync, file) for name, file in files.items()}
+    assert error_numbers == dict.fromkeys(files, errno.EIO) | {"backed_up": 0}
+    assert (cluster.mounts[1] / "append").read_bytes() == b"header" + b"b" * RECORD_SIZE

@@ -6,6 +6,7 @@
 #include "common/extents.h"
 #include "common/limits.h"
 #include "common/permissions.h"
+#include "common/version_history.h"
 #include "meta/hsm/transitions.h"
 #include "meta/namespace/inode_operations.h"
 #include "meta/state/layout.h"
@@ -76,8 +77,10 @@ void RecordModification(const ShardState& state, const pb::Credentials& caller, 
 void RecordContentChange(ShardState& state, const pb::Credentials& caller, pb::Inode& inode, bool is_append,
                          std::optional<WallTime> write_time) {
   pb::Attributes& attributes = *inode.mutable_attributes();
+  const uint64_t previous_version = attributes.data_version();
   AdvanceDataVersion(state.header(), is_append && state.entry_version() >= pb::COMMAND_VERSION_FORMAT_3_REVISED,
                      attributes);
+  if (state.entry_version() >= pb::COMMAND_VERSION_FORMAT_4) RecordGenerationEnd(previous_version, attributes);
   RecordModification(state, caller, attributes, write_time);
   ShortenReleasedRange(state, inode);
   hsm::HandleContentChange(state, inode);

@@ -1,5 +1,6 @@
 #include "meta/server/session_service.h"
 
+#include "common/generation.h"
 #include "meta/state/history.h"
 
 namespace firn::meta {
@@ -41,9 +42,11 @@ Task<Result<pb::PollResponse>> SessionService::Poll(const CallContext& /*context
     handle.set_sequence(create.handle_sequence());
   }
   Result<pb::PollResponse> response = co_await core_.GetSessions().Poll(request);
+  FIRN_CO_RETURN_IF_ERROR(response);
   // A subscriber's poll ends at the next announcement anyway, so pushes need no message of their own.
-  if (response.ok() && !response->revocations().empty()) reads_.PushEntries(request.session().session_id(), *response);
-  if (response.ok()) *response->mutable_leader_time() = core_.GetLeaderTime();
+  if (!response->revocations().empty()) reads_.PushEntries(request.session().session_id(), *response);
+  *response->mutable_leader_time() = core_.GetLeaderTime();
+  response->set_generation(GetEntryGeneration(core_.GetAppliedIndex()));
   co_return response;
 }
 

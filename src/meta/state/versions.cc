@@ -2,13 +2,11 @@
 
 #include <algorithm>
 
-#include "common/generation.h"
+#include "common/version_history.h"
 
 namespace firn::meta {
 namespace {
 
-// A generation has 15 bits.
-constexpr int kChangeCountBits = kEntryIndexBits - 15;
 constexpr int kMaxAppendRangeCount = 16;
 
 uint32_t GetOffsetGeneration(const pb::ShardHeader& header, Fid fid) {
