@@ -1,6 +1,6 @@
 # Uploads in 64 KiB segments overflow a slow link's queue
 
-**Not fixed.** **Found by** failures of `test_close_succeeds_beside_frequent_stats` in 1 to 4% of its runs.
+**Fixed** by a timeout that follows the round trip; see `recall-timeouts.md`. **Found by** failures of `test_close_succeeds_beside_frequent_stats` in 1 to 4% of its runs.
 
 **Symptom.** Beside an upload at 10 Mbit/s, another mount's `stat` misses a buffered write.
 
@@ -16,4 +16,4 @@ segments beyond its window. One such segment takes up to 52 ms on that link, so 
 **Options.** A smaller margin was not built: on loopback, uploads would wait for delayed acknowledgements. At an MTU of 1500 the
 queue still exceeds the limiter's target of 0.1 s, for an unknown reason.
 
-**Test.** `test_close_succeeds_beside_frequent_stats` must pass at an MTU of 1500, and is expected to fail at times at 65536.
+**Test.** `test_close_succeeds_beside_frequent_stats` runs at both MTUs.

@@ -22,6 +22,7 @@ merges none until all sessions have attached, for 5 s after a shared writer's at
 **Cost.** A write that keeps another mount's overlapping write, append, truncation or allocation waiting for 5 s is short, and so is one that such a change overtakes in a failover. If a hidden caller's new call continues its previous one
 after such a fault, and another mount has changed the same bytes meanwhile, it gets `ESTALE`.
 
-**Not covered,** from reading: the overlapping change is merged, and so missed, if eight further changes follow those periods and precede the next part.
+Eight further changes after those periods still merged the overlapping one, and so hid it. The check now skips merged entries only while the leader's period lasts and the previous part is under 5 s old.
+A later part takes them for overlaps, so its call can be short although no byte of it was changed.
 
 **Tests.** `test_interleaved_writes.py`, `ReservedRangeSurvivesAFailover` and `RestOfAnOverwrittenWriteIsRefused`.

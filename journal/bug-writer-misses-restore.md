@@ -6,14 +6,18 @@
 
 **Cause.** A new generation dropped the mount's caches and locks, but nothing compared a writer's last commit with the restored file.
 
-**Fix.** If a commit finds a later generation and an earlier content than the writer's previous commit, its descriptors get `EIO`. Appends leave no gap and go on as before.
+| Option | Outcome |
+| --- | --- |
+| Compare the version before the writer's next commit with that of its previous one | The first fix. Another mount's write raises the version above all lost ones, and so hid the gap. It also skipped idle writers, appends, mappings and the synchronous writes of a shared file |
+| Fail every writer whose file has changed in the new generation | Built and not merged. It also failed writers whose data had survived |
+| Check when the mount attaches | Not built. Another mount's write can precede the attach |
+| Record on the inode where each generation's versions end | Chosen |
 
-**What remains.** The write that finds the loss is stored, and the report omits the file. There is no error if the descriptor writes nothing more, or if another change of the file comes first.
+**Fix.** The first change of a file in a new generation skips the versions of the lost history. It now stores the version that it started from, so the attributes
+show whether the content descends from any earlier version (`DescendsFromVersion`). `RollbackDetector` checks all attributes that the mount sees against its last commit. A poll
+names the shard's generation, so `fsync` and `close` fetch the attributes once if that has changed. A write at an offset then fails before it can leave a gap. An append succeeds, and `fsync` reports the loss once.
 
-**Cost.** One comparison for each commit.
+**Cost.** Up to 16 numbers in the inode of a file that was changed after a restore, and such an inode does not get the short encoding of a stub. A writer whose last commit is over 16 of the file's generations old gets the error in any case.
+A `close` that returns before its mount has reached the restored shard reports nothing, like one before the restore.
 
-**Test.** `test_work_across_restore.py::test_writer_learns_that_a_restore_has_dropped_its_data`
-
-**Attempt that was not merged.** The first commit, `fsync` or `close` in a new generation compared the file's version with the writer's last commit, and failed if a later change hid it.
-That covered idle writers and another mount's write, and passed the tests of restores. It changed 13 files, also failed writers whose data had survived, and had no independent test. Including
-`O_APPEND` broke `test_descriptor_that_stays_open_writes_and_reads_the_restored_file`.
+**Tests.** `test_work_across_restore.py`, `version_history_test.cc`.

@@ -10,27 +10,21 @@ All are from reading, unless the row says otherwise.
 | Effect | Where |
 | --- | --- |
 | Observed: `firn fsck` failed for a minute after the removal of a node whose imported volume had been retired (once), and fails beside an unused node that does not answer. `firn backup create` exits with 75 instead of 1 on a halted shard | |
-| Observed: `FIONREAD` missed another mount's truncation. `chown(-1, -1)` by a squashed root keeps the setuid bit. `fallocate` gave `ETIMEDOUT` when all data nodes paused for 3.5 s | |
+| Observed: `FIONREAD` missed another mount's truncation. | |
 | Observed: beside idle drives, a reader waited 14 s behind a large rebuild. One reader can preempt an archive until it gives way to nobody. Restarting all servers after a power cut took up to 62 s at a load average of 100 | |
-| `fsync` of a writable descriptor waits for another mount's buffer only as long as its `open` did | |
 | In a cold start beside a dead mount, an `open` or a change of attributes by a cached name, and a change that was in flight, still fail after 10 s | `bug-cold-start-fails-waiting-calls.md` |
 | In a restore, wall clocks decide between files on two shards that claim one name, and an undeleted one can lose. The report cannot name files that were created after the backup and never archived | `bug-adopted-name-conflicts.md` |
 | A detached or covered mount gives `EIO` for a shortened file if it is read-only or the caller is untraceable | `docs/mount.md` |
 | Of a 32-bit program's calls the mount recognizes only `lseek` and `ftruncate`, and only on x86 | |
 | A queued restore ignores a rejected copy whose node returns on its right disk. An archive node that cannot sync its catalog blocks all purges. A mount without data nodes keeps an exited holder's lock | |
 | Observed in an hour's audit of 3a323a2, and not analysed: `fstat` of a directory showed its own mount's `chmod` instead of another mount's concurrent one. An `open` of a name that was being replaced gave `ESTALE`, and so did a write to a file that still had its name. Five releases gave `EAGAIN` at one moment. The memory of two metadata nodes, the archive nodes' threads and the number of directories grew beyond the audit's limits | `audit.md` |
-| Seed 7017111 of 4a61dcd: a writer's clock is over 1 s ahead, and its mount is paused before it learns of its commit. `stat` then shows the buffer's time instead of the stored one. Seeds 300947 and 106763 failed on earlier commits, were not analysed, and pass now | `ApplyBufferReport` |
-| Seeds 9002073 and 9008006 of fabb571: a lookup returned a size that was not committed. Seeds 9009891, 9013028 and 9019294: a `stat` returned attributes that the checker cannot explain, in the first two an mtime. Reported write buffers are the likely cause; whether the checker or the system is wrong is open | `ApplyBufferReport` |
 | Observed at full size, in one run each at a load average of 100: `rm -rf` of 200,000 files exceeded its test's 1,500 s; a failover under 3,000 clients failed 1,517 calls; `test_unlinked_files_leave_no_leases_and_no_memory` reached too few leases | |
-| By their traces, in seeds 9013028 and 9019294 a clock that went back clamps a reported mtime below the stored one; in 9009891 a committed buffer is reported again; and 9008006 shows the size of a buffered append that then fails. None was reproduced on real processes | `ApplyBufferReport` |
 | Observed: a `rename` on a link with a delay of 100 ms times out while another mount keeps replacing its target | `bug-hidden-rename-over-replaced-directory.md` |
 | A partly restored file that loses all replicas of a restored chunk may give `EIO` despite its archive copy | `ApplyLostChunk` |
-| The expected failure of `test_close_succeeds_beside_frequent_stats` accepts any failure, and that of `XATTR_REPLACE` injects no stall, so both can hide a regression | |
-| A split write can mix with another if eight further changes merge the overlapping one in the history | `bug-mixed-writes.md` |
+| The expected failure of `XATTR_REPLACE` injects no stall, so it can hide a regression | |
 | An untraceable caller's `RWF_APPEND` is missed if a `stat` corrects the kernel's size just after the write has begun | |
 | Observed: deleting files on nearly full metadata disks left one of three with 0 bytes free (2 of 4 runs), and the removal stopped (3 of 4). Probably a node without space for one compaction postpones all | `bug-deletions-fill-metadata-disks.md` |
-| Tests that failed on an overloaded machine, without a known cause: `test_close_succeeds_on_a_saturated_link`, `test_calls_on_names_end_behind_each_holder_in_an_outage` and `test_writes_that_let_a_waiter_pass_are_stored_once`, in which queued appends got `ETIMEDOUT` | |
-| `test_close_succeeds_beside_frequent_stats` failed in 2 of 251 runs on a busy machine, and in 9 of 250 on 11d5863. Probably a lost packet keeps the writer silent for over 1 s | `bug-large-segments-delay-polls.md` |
+| Tests that failed on an overloaded machine, without a known cause: `test_calls_on_names_end_behind_each_holder_in_an_outage` and `test_writes_that_let_a_waiter_pass_are_stored_once`, in which queued appends got `ETIMEDOUT` | |
 | A `chmod` behind five or more `fsync` calls that wait for another mount's buffer gives `EAGAIN`. A writer that is paused for 1.4 s beside such a call gets `ETIMEDOUT` at its close (observed) | |
 | A shard accepts the id of a removed chunk; only the client prevents such a commit. A file that is relinked constantly may never finish its project review | |
 | The `open` after a create can still fail for a squashed root. A cross-shard `unlink` returns before its quota is freed | |

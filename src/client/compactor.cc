@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/extents.h"
+#include "common/lease_terms.h"
 #include "common/reclamation.h"
 #include "data/chunk_reclaimer.h"
 
@@ -12,6 +13,8 @@ namespace {
 constexpr size_t kMaxQueueLength = 4096;
 constexpr Duration kStartDelay = 1s;
 constexpr int kMaxFailureCount = 30;
+// The client that has the claim may have finished before this one's writes, so one refusal does not end a job.
+constexpr int kMaxRefusalCount = 3;
 
 // The longest prefix of `extents` that spans at most one chunk's size, and at least one extent.
 std::span<const pb::Extent> GetGroup(std::span<const pb::Extent> extents) {
@@ -36,7 +39,12 @@ class Compactor::FileAccess final : public LayoutAccess {
       : compactor_(compactor), fid_(fid), caller_(writer) {}
 
   Task<Result<pb::GetInodeResponse>> FetchPage(uint64_t offset) override {
-    return compactor_.reader_.FetchInode(fid_, pb::LEASE_NONE, offset, GetNow() + kRequestTimeout);
+    pb::GetInodeRequest request;
+    request.set_fid(fid_);
+    request.set_layout_offset(offset);
+    request.set_is_compaction(true);
+    co_return co_await compactor_.sessions_.GetSession(fid_).Read(methods::kGetInode, request,
+                                                                  GetNow() + kRequestTimeout);
   }
 
   Task<Result<ChunkId>> StoreChunk(CopyChunk chunk) override {
@@ -60,13 +68,20 @@ class Compactor::FileAccess final : public LayoutAccess {
   const Caller caller_;
 };
 
-void Compactor::Schedule(Fid fid, const pb::Credentials& writer) {
-  if (queue_.size() < kMaxQueueLength) QueueJob(fid, writer).is_fragmented = true;
+void Compactor::Schedule(const pb::Attributes& attributes, const pb::Credentials& writer) {
+  if (queue_.size() >= kMaxQueueLength) return;
+  Job& job = QueueJob(attributes.fid(), writer);
+  job.is_fragmented = true;
+  job.data_version = attributes.data_version();
 }
 
 // The queue has no limit for these, since nothing else would free the space.
 void Compactor::ObserveChange(const pb::Attributes& attributes, const pb::Credentials& writer) {
   if (NeedsReclamation(attributes)) QueueJob(attributes.fid(), writer).has_replaced_bytes = true;
+  if (const auto job = queue_.find(attributes.fid()); job != queue_.end()) {
+    job->second.data_version = attributes.data_version();
+    job->second.refusal_count = 0;
+  }
 }
 
 Compactor::Job& Compactor::QueueJob(Fid fid, const pb::Credentials& writer) {
@@ -74,6 +89,14 @@ Compactor::Job& Compactor::QueueJob(Fid fid, const pb::Credentials& writer) {
   Job& job = queue_[fid];
   job.writer = writer;
   return job;
+}
+
+void Compactor::RequeueJob(Fid fid, Job job) {
+  Job& queued = QueueJob(fid, job.writer);
+  job.data_version = std::max(job.data_version, queued.data_version);
+  job.is_fragmented |= queued.is_fragmented;
+  job.has_replaced_bytes |= queued.has_replaced_bytes;
+  queued = std::move(job);
 }
 
 // A file that is queued again waits for all the others.
@@ -85,29 +108,37 @@ Task<> Compactor::Run() {
 }
 
 Task<> Compactor::RunJob(Fid fid, Job job) {
+  if (GetNow() < job.start_time) co_return RequeueJob(fid, std::move(job));
   FileAccess file(*this, fid, job.writer);
+  Status status;
   if (job.is_fragmented) {
-    const Status status = co_await CompactFile(file);
+    status = co_await CompactFile(file, job);
     if (!status.ok()) spdlog::debug("compaction of FID {:#x} stopped: {}", fid, status.ToString());
+    job.is_fragmented = status.code() == pb::BUSY || status.code() == pb::LAYOUT_CHANGED;
   }
-  if (!job.has_replaced_bytes) co_return;
-  ChunkReclaimer reclaimer(chunks_, file);
-  const Status status = co_await reclaimer.ReclaimChunks();
-  if (status.ok() || status.code() == pb::STALE) co_return;
-  if (++job.failure_count == kMaxFailureCount) {
-    spdlog::warn("overwritten chunks of FID {:#x} are left to a mover: {}", fid, status.ToString());
-    co_return;
+  if (job.has_replaced_bytes && status.code() != pb::BUSY) {
+    ChunkReclaimer reclaimer(chunks_, file);
+    status = co_await reclaimer.ReclaimChunks();
+    job.has_replaced_bytes = !status.ok() && status.code() != pb::STALE;
+    if (job.has_replaced_bytes && ++job.failure_count == kMaxFailureCount) {
+      spdlog::warn("overwritten chunks of FID {:#x} are left to a mover: {}", fid, status.ToString());
+      job.has_replaced_bytes = false;
+    }
   }
-  Job& retry = QueueJob(fid, job.writer);
-  retry.has_replaced_bytes = true;
-  retry.failure_count = job.failure_count;
+  if (status.code() == pb::BUSY || job.is_fragmented) {
+    if (++job.refusal_count == kMaxRefusalCount) co_return;
+    if (status.code() == pb::BUSY || job.refusal_count > 1) job.start_time = GetNow() + kCompactionClaimDuration;
+  }
+  if (job.is_fragmented || job.has_replaced_bytes) RequeueJob(fid, std::move(job));
 }
 
-Task<Status> Compactor::CompactFile(FileAccess& file) {
+Task<Status> Compactor::CompactFile(FileAccess& file, Job& job) {
   for (uint64_t offset = 0; offset < kMaxFileSize;) {
     const auto inode = co_await file.FetchPage(offset);
     FIRN_CO_RETURN_IF_ERROR(inode);
     if (inode->attributes().action() != pb::ACTION_NONE || inode->attributes().link_count() == 0) break;
+    const uint64_t data_version = inode->attributes().data_version();
+    if (std::exchange(job.data_version, data_version) < data_version) co_return pb::LAYOUT_CHANGED;
     std::vector extents(inode->layout().extents().begin(), inode->layout().extents().end());
     if (extents.empty()) break;
     offset = inode->layout().end();

@@ -10,6 +10,10 @@ namespace {
 
 // How long a read waits for repair, or for the shard to fall back to the archive copy, after a chunk was lost.
 constexpr Duration kDamageTimeout = 8s;
+// Between a blocked read's fetches of the layout. The end of its restore usually comes first, and saves the fetch.
+constexpr Duration kLayoutFetchDelay = 500ms;
+
+Task<> StoreOutcome(Task<Status> restore, Future<Status> outcome) { outcome.Set(co_await restore); }
 
 }  // namespace
 
@@ -97,7 +101,7 @@ Task<Result<std::string>> FileReader::ReadWindow(uint64_t offset, uint64_t end, 
     } else if (!context_.config.restore_on_read) {
       co_return pb::RESTORE_REFUSED;
     } else if (restore_mode == RestoreMode::kWait) {
-      FIRN_CO_RETURN_IF_ERROR(co_await WaitForRestore(progress));
+      FIRN_CO_RETURN_IF_ERROR(co_await WaitForRestore(progress, offset, window_end));
     } else {
       if (restore_mode == RestoreMode::kFail) restores_.StartRestore(writer_.GetNameHint(), credentials_);
       co_return pb::NOT_RESIDENT;
@@ -143,12 +147,31 @@ Task<Result<std::shared_ptr<const LayoutWindow>>> FileReader::GetLayout(uint64_t
   }
 }
 
-Task<Status> FileReader::WaitForRestore(Progress& progress) {
+Task<> FileReader::WaitUntilOverwritten(uint64_t offset, uint64_t end, Future<Status> outcome) {
+  LayoutWatch watch(context_.sessions.GetSession(fid_).GetLayoutWatches(), fid_);
+  while (true) {
+    co_await Sleep(kLayoutFetchDelay);
+    const auto window = co_await context_.reader.GetLayout(fid_, offset, GetNow() + kRequestTimeout);
+    if (window.ok()) {
+      const uint64_t window_end = std::min({end, (*window)->layout.end(), (*window)->size});
+      if (window_end <= offset || FindReleasedOffset((*window)->layout, offset, window_end) == window_end) break;
+    }
+    if (!IsTransient(window.code())) co_await watch.WaitForChange();
+  }
+  outcome.Set(Status());
+}
+
+Task<Status> FileReader::WaitForRestore(Progress& progress, uint64_t offset, uint64_t end) {
   if (!context_.config.restore_on_read) co_return pb::RESTORE_REFUSED;
   // A failed restore counts only if the data is still released: a truncate may have made it unnecessary.
   FIRN_CO_RETURN_IF_ERROR(progress.restore_error);
   if (!progress.restore_deadline) progress.restore_deadline = restores_.GetDeadline();
-  const Status outcome = co_await restores_.Restore(writer_.GetNameHint(), credentials_, *progress.restore_deadline);
+  const Future<Status> first_outcome;
+  TaskScope waits;
+  waits.Spawn(
+      StoreOutcome(restores_.Restore(writer_.GetNameHint(), credentials_, *progress.restore_deadline), first_outcome));
+  if (offset < end) waits.Spawn(WaitUntilOverwritten(offset, end, first_outcome));
+  const Status outcome = co_await first_outcome.Take();
   progress.io_deadline = GetNow() + kFileIoTimeout;
   progress.damage_deadline.reset();
   if (outcome.code() == pb::TIMED_OUT && GetNow() >= *progress.restore_deadline) co_return outcome;

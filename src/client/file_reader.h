@@ -5,6 +5,7 @@
 #include "client/file_writer.h"
 #include "client/read_ahead.h"
 #include "client/restore_prefetcher.h"
+#include "io/future.h"
 
 namespace firn {
 
@@ -57,8 +58,10 @@ class FileReader {
   Task<Result<std::shared_ptr<const LayoutWindow>>> GetLayout(uint64_t offset, Progress& progress);
   // Each returns OK if the call is to fetch the layout again.
   Task<Status> CommitWrites(Progress& progress);
-  Task<Status> WaitForRestore(Progress& progress);
+  // Also returns once the bytes from `offset` to `end`, if there are any, no longer need the restore.
+  Task<Status> WaitForRestore(Progress& progress, uint64_t offset = 0, uint64_t end = 0);
   Task<Status> HandleChunkError(Status error, Progress& progress);
+  Task<> WaitUntilOverwritten(uint64_t offset, uint64_t end, Future<Status> outcome);
 
   FileContext& context_;
   RestoreRequester& restores_;

@@ -11,6 +11,15 @@ constexpr size_t kCloseBatchSize = 512;
 
 }  // namespace
 
+void HandleTable::Handle::ReportUses(Fid fid, pb::Handle& report) {
+  report.set_fid(fid);
+  report.set_sequence(sequence);
+  for (const pb::HandleUse use : {pb::USE_WRITE, pb::USE_EXECUTE}) {
+    if (use_counts.at(use) != 0) report.set_use_bits(report.use_bits() | use);
+  }
+  registered_use_bits &= report.use_bits();
+}
+
 void HandleTable::Acquire(Fid fid) {
   if (handles_[fid].reference_count++ == 0) closed_fids_.erase(fid);
 }
@@ -73,6 +82,7 @@ void HandleTable::Query(Fid fid) {
     has_urgent_close_ = true;
     return;
   }
+  queried_fids_.insert(fid);
   // A cancelled create leaves this client as the sole writer of a file that it may since have opened for reading.
   const uint64_t earlier_sequence = std::min(settled_sequence, handle.first_sequence - 1);
   if (handle.write_mode != pb::WRITE_NONE || earlier_sequence <= handle.closed_sequence) return;
@@ -86,6 +96,10 @@ void HandleTable::Query(Fid fid) {
 bool HandleTable::HasUrgentCloses() const { return has_urgent_close_ || closed_fids_.size() >= kCloseBatchSize; }
 
 void HandleTable::MoveClosesTo(pb::PollRequest& request) {
+  for (const Fid fid : std::exchange(queried_fids_, {})) {
+    if (const auto handle = handles_.find(fid); handle != handles_.end())
+      handle->second.ReportUses(fid, *request.add_remaining_uses());
+  }
   for (const auto& [fid, reservation] : std::exchange(ended_reservations_, {})) {
     pb::Handle& ended = *request.add_ended_reservations();
     ended.set_fid(fid);
@@ -108,11 +122,11 @@ void HandleTable::ListOpenHandles(pb::PollRequest& request) {
   for (auto& [fid, handle] : handles_) {
     if (handle.reference_count == 0) {
       handle.is_registered = false;
+      handle.registered_use_bits = 0;
       handle.write_mode = pb::WRITE_NONE;
     } else if (handle.sequence != 0) {
       pb::Handle& open = *request.add_open_handles();
-      open.set_fid(fid);
-      open.set_sequence(handle.sequence);
+      handle.ReportUses(fid, open);
       open.set_write_mode(handle.write_mode);
       open.set_reservation(handle.reservation);
       if (handle.reservation != 0) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <vector>
 
 #include <absl/container/btree_map.h>
@@ -25,6 +26,13 @@ class HandleTable {
   uint64_t GetSequence(Fid fid) const { return handles_.at(fid).sequence; }
   void ConfirmRegistration(Fid fid) { handles_.at(fid).is_registered = true; }
   bool IsRegistered(Fid fid) const { return handles_.at(fid).is_registered; }
+
+  // Counts a use of the acquired handle of `fid`, from before its request is sent. USE_NONE is always registered.
+  void BeginUse(Fid fid, pb::HandleUse use) { ++handles_.at(fid).use_counts.at(use); }
+  void EndUse(Fid fid, pb::HandleUse use) { --handles_.at(fid).use_counts.at(use); }
+  bool HasUse(Fid fid, pb::HandleUse use) const { return handles_.at(fid).use_counts.at(use) != 0; }
+  void ConfirmUse(Fid fid, pb::HandleUse use) { handles_.at(fid).registered_use_bits |= use; }
+  bool IsUseRegistered(Fid fid, pb::HandleUse use) const { return (use & ~handles_.at(fid).registered_use_bits) == 0; }
 
   // The mode in which the acquired handle of `fid` is registered.
   pb::WriteMode GetWriteMode(Fid fid) const { return handles_.at(fid).write_mode; }
@@ -83,12 +91,17 @@ class HandleTable {
     uint64_t reserved_begin = 0;
     uint64_t reserved_end = 0;
     uint32_t reference_count = 0;
+    std::array<uint32_t, pb::HandleUse_ARRAYSIZE> use_counts{};
+    uint32_t registered_use_bits = 0;
     pb::WriteMode write_mode = pb::WRITE_NONE;
     TimePoint write_mode_expiry;
     Grant grant;
     bool is_registered = false;
     bool is_queried = false;
     bool has_late_writes = false;
+
+    // Fills `report` for a message after which the shard has only the current uses.
+    void ReportUses(Fid fid, pb::Handle& report);
   };
 
   absl::btree_map<Fid, Handle> handles_;
@@ -96,6 +109,7 @@ class HandleTable {
   absl::btree_set<Fid> closed_fids_;        // Handles without a reference.
   absl::btree_map<Fid, uint64_t> ended_reservations_;
   absl::btree_set<Fid> writable_fids_;
+  absl::btree_set<Fid> queried_fids_;  // Those whose uses the next poll reports.
   absl::btree_set<uint64_t> create_sequences_;
   uint64_t last_sequence_ = 1;
   bool has_urgent_close_ = false;

@@ -146,7 +146,8 @@ Task<Status> OpenFiles::WaitForBufferSpace(FileWriter& writer, WriteOptions opti
   co_return co_await writer.WaitForBufferSpace(options, start_time + kFileIoTimeout);
 }
 
-Task<Status> OpenFiles::FlushHandle(Handle& handle, FlushMode mode, std::optional<Duration> lock_timeout) {
+Task<Status> OpenFiles::FlushHandle(Handle& handle, FlushMode mode, std::optional<Duration> lock_timeout,
+                                    bool is_fsync) {
   FileWriter& writer = handle.file->writer;
   const TimePoint start_time = GetNow();
   Status status = co_await writer.Flush(start_time + lock_timeout.value_or(kFileIoTimeout), lock_timeout.has_value());
@@ -160,10 +161,8 @@ Task<Status> OpenFiles::FlushHandle(Handle& handle, FlushMode mode, std::optiona
   if (!status.ok() && mode == FlushMode::kClose && !lock_timeout && GetNow() < commit_deadline)
     status = co_await writer.Flush(commit_deadline);
   FIRN_CO_RETURN_IF_ERROR(status);
-  // Another client may have buffered writes, unless this one has a write mode or a lease.
   const Fid fid = handle.file->fid;
-  if (mode == FlushMode::kSync && !handle.is_writable && GetHandleTable(fid).GetWriteMode(fid) == pb::WRITE_NONE &&
-      !context_.sessions.GetCache(fid).FindInode(fid)) {
+  if (is_fsync && MayHaveRemoteBuffer(fid)) {
     const TimePoint deadline = start_time + lock_timeout.value_or(kFileIoTimeout);
     if (!co_await WaitForRemoteCommit(context_.reader, writer, fid, deadline))
       co_return Status(pb::TIMED_OUT, "another client's buffered writes may not be committed yet");
@@ -185,7 +184,7 @@ Task<Status> OpenFiles::FlushHandle(Handle& handle, FlushMode mode, std::optiona
 Task<Status> OpenFiles::Flush(FileHandle handle, FlushMode mode, std::optional<Duration> lock_timeout) {
   const auto state = FindHandle(handle);
   FIRN_CO_RETURN_IF_ERROR(state);
-  co_return co_await FlushHandle(**state, mode, lock_timeout);
+  co_return co_await FlushHandle(**state, mode, lock_timeout, /*is_fsync=*/mode == FlushMode::kSync);
 }
 
 void OpenFiles::SetLockContention(Fid fid, LockContention contention) {

@@ -64,6 +64,7 @@ Task<Result<pb::MutateResponse>> Session::Mutate(pb::MutateRequest& request, uin
   write_epoch_ = std::max(write_epoch_, response->write_epoch());
   positions_.AddPosition(response->position());
   max_inline_file_size_ = response->max_inline_file_size();
+  LayoutWatch::NotifyFile(layout_watches_, response->attributes().fid());
   RenewSessionLease(request.session().session_id(), response->term(), send_times.latest,
                     response->session_duration_ms());
   if (response->term() != term_ || request.session().session_id() != id_) co_return response;
@@ -85,17 +86,25 @@ void Session::Start() {
   if (!std::exchange(is_running_, true)) tasks_.Spawn(Run());
 }
 
-Task<Status> Session::BeginAttempt(pb::SessionHeader& header, TimePoint deadline) {
+Task<Status> Session::BeginAttempt(pb::SessionHeader& header, bool is_mutation, TimePoint deadline) {
   if (!context_.router.HasShard(shard_)) FIRN_CO_RETURN_IF_ERROR(co_await context_.router.FindShard(shard_, deadline));
   if (!is_running_) context_.session_demanded.NotifyAll();
   Start();
   if (!is_reachable_ && deadline != kNoDeadline && context_.fail_fast_window.ExtendIfOpen()) {
     co_return Status(pb::UNAVAILABLE, fmt::format("shard {} is out of reach", shard_));
   }
-  while (id_ == 0 && GetNow() < deadline) co_await opened_.Wait(deadline);
+  // In an expired session, an attempt that gets no response would leave the outcome of a mutation unknown.
+  while ((id_ == 0 || (is_mutation && MayHaveExpired())) && GetNow() < deadline) co_await contacted_.Wait(deadline);
   if (GetNow() >= deadline) co_return Status(pb::UNAVAILABLE, fmt::format("no time left to call shard {}", shard_));
   FillHeader(header);
   co_return Status();
+}
+
+bool Session::MayHaveExpired() const { return GetNow() >= contact_time_ + ShortenByClockDrift(kMinSessionTimeout); }
+
+void Session::RecordContact(TimePoint send_time) {
+  contact_time_ = std::max(contact_time_, send_time);
+  contacted_.NotifyAll();
 }
 
 bool Session::HandleFailure(uint64_t session_id, Status& error, bool is_mutation, TimePoint start_time) {
@@ -112,6 +121,7 @@ bool Session::HandleFailure(uint64_t session_id, Status& error, bool is_mutation
 
 bool Session::RenewSessionLease(uint64_t session_id, uint64_t term, TimePoint send_time, uint64_t duration_ms) {
   ObserveTerm(term);
+  if (session_id == id_) RecordContact(send_time);
   if (session_id != id_ || term != term_ || term_ != announced_term_) return false;
   cache_.RenewSessionLease(send_time + std::chrono::milliseconds(duration_ms));
   return true;
@@ -177,7 +187,7 @@ void Session::RecordWritableFile(Fid fid) {
 }
 
 Duration Session::GetPollDuration() const {
-  if (GetNow() < short_polls_end_time_) return kMinPollDuration;
+  if (GetNow() < short_polls_end_time_ || MayHaveExpired()) return kMinPollDuration;
   return handles_.HasWritableFile() ? kLongPollDuration : poll_duration_;
 }
 
@@ -243,6 +253,7 @@ Task<> Session::Open() {
   request.set_highest_feature_level(GetHighestFeatureLevel());
   if (open_request_id_ == 0) open_request_id_ = ++context_.last_request_id;
   request.set_request_id(open_request_id_);
+  const TimePoint send_time = GetNow();
   const auto response =
       co_await context_.router.Call(shard_, methods::kOpenSession, request,
                                     GetNow() + kPollTimeout + context_.router.GetExtraTimeout(), kPollAttemptTimeout);
@@ -259,7 +270,7 @@ Task<> Session::Open() {
   acknowledged_sequences_.clear();
   // The successor of an expired session attaches, to reassert its handles. A repeat may be from an earlier term.
   term_ = std::exchange(has_expired_, false) || response->is_repeat() ? 0 : response->term();
-  opened_.NotifyAll();
+  RecordContact(send_time);
 }
 
 Task<> Session::Shutdown() {
@@ -300,6 +311,7 @@ Task<> Session::Attach() {
     create.set_handle_sequence(handle_sequence);
   }
   co_await Poll(std::move(request));
+  for (const auto& [fid, watch] : layout_watches_) watch->Notify();
   if (context_.options.observer != nullptr) context_.options.observer->RecordAttach(shard_);
 }
 
@@ -308,6 +320,10 @@ pb::PollRequest Session::MakePollRequest() {
   FillHeader(*request.mutable_session());
   request.mutable_pending_unlocks()->Assign(pending_unlocks_.begin(), pending_unlocks_.end());
   have_pending_unlocks_changed_ = false;
+  if (std::optional<pb::LeaderTime> time = std::exchange(unechoed_time_, std::nullopt)) {
+    time->set_time_ns(time->time_ns() + (GetNow() - poll_response_time_).count());
+    *request.mutable_echoed_time() = std::move(*time);
+  }
   for (auto& [fid, report] : std::exchange(buffer_reports_, {})) *request.add_buffer_reports() = std::move(report);
   return request;
 }
@@ -321,7 +337,9 @@ Task<> Session::Poll(pb::PollRequest request) {
   const auto is_current = [&] { return request.session().session_id() == id_ && term_ == announced_term_; };
   bool is_retry = false;
   const auto report_on_retry = [&] {
-    if (std::exchange(is_retry, true)) positions_.ReportSession(request.session().session_id());
+    if (!std::exchange(is_retry, true)) return;
+    request.clear_echoed_time();
+    positions_.ReportSession(request.session().session_id());
   };
   while (is_current()) {
     const Duration duration = GetPollDuration();
@@ -349,6 +367,9 @@ Task<> Session::Poll(pb::PollRequest request) {
       poll_duration_ = std::clamp<Duration>(std::chrono::milliseconds(response->next_wait_ms()), kLongPollDuration,
                                             kMaxSessionPollDuration);
       leader_clock_.AddSample(response->leader_time());
+      unechoed_time_ = response->leader_time();
+      poll_response_time_ = GetNow();
+      if (request.session().session_id() == id_) RecordContact(send_time);
       ObserveTerm(response->term());
       generation_ = std::max(generation_, response->generation());
       if (!is_current()) break;
@@ -375,6 +396,7 @@ Task<> Session::Revoke(pb::Revocation revocation, Duration acknowledgement_delay
   cache_.Revoke(revocation);
   CacheObserver* observer = context_.options.observer;
   const Fid fid = revocation.lease().fid();
+  if ((revocation.lease().bits() & pb::LEASE_LAYOUT) != 0) LayoutWatch::NotifyFile(layout_watches_, fid);
   const FileVersion version = {revocation.file_size(), revocation.data_version()};
   pb::PageState page_state;
   if (observer != nullptr && revocation.lease().bits() == pb::LEASE_OWNER) {

@@ -8,6 +8,7 @@
 
 #include "client/caller.h"
 #include "client/handle_table.h"
+#include "client/layout_watch.h"
 #include "client/lease_cache.h"
 #include "client/position_reporter.h"
 #include "client/types.h"
@@ -86,6 +87,7 @@ class Session {
 
   LeaseCache& GetCache() { return cache_; }
   HandleTable& GetHandles() { return handles_; }
+  LayoutWatch::Registry& GetLayoutWatches() { return layout_watches_; }
 
   // Whether `fid` has locks that ended with an earlier session.
   bool HasLostLocks(Fid fid) const;
@@ -126,7 +128,10 @@ class Session {
   template <typename Request, typename Response>
   Task<Result<Response>> Call(Method<Request, Response> method, Request& request, TimePoint deadline,
                               SendTimes& send_times);
-  Task<Status> BeginAttempt(pb::SessionHeader& header, TimePoint deadline);
+  Task<Status> BeginAttempt(pb::SessionHeader& header, bool is_mutation, TimePoint deadline);
+  bool MayHaveExpired() const;
+  // The shard has answered a request of the current session that was sent at `send_time`.
+  void RecordContact(TimePoint send_time);
   // Returns true if the request is to be sent again in a new session.
   bool HandleFailure(uint64_t session_id, Status& error, bool is_mutation, TimePoint start_time);
   // For a response from the leader of `term`. Returns false if the cache belongs to another session or term.
@@ -155,6 +160,7 @@ class Session {
   const ShardId shard_;
   LeaseCache cache_;
   HandleTable handles_;
+  LayoutWatch::Registry layout_watches_;
   LeaderClock leader_clock_;
   PositionReporter positions_{context_.router, shard_};
 
@@ -180,10 +186,13 @@ class Session {
   std::vector<pb::PageState> page_states_;  // Sent with acknowledged_sequences_.
   int late_poll_count_ = 0;      // Consecutive polls of full duration that have used over half of the usual margin.
   TimePoint poll_timeout_time_;  // Of the latest poll.
+  std::optional<pb::LeaderTime> unechoed_time_;  // Of the latest poll response, until the next poll.
+  TimePoint poll_response_time_;
+  TimePoint contact_time_;  // See RecordContact.
   int call_count_ = 0;
   TimePoint last_use_time_;
   TimePoint next_poll_time_ = kNoDeadline;  // When to poll although a poll is outstanding.
-  Notifier opened_;
+  Notifier contacted_;
   Notifier state_changed_;
 
   TaskScope revocations_;
@@ -211,7 +220,7 @@ Task<Result<Response>> Session::Call(Method<Request, Response> method, Request& 
     return true;
   };
   while (true) {
-    Status error = co_await BeginAttempt(*request.mutable_session(), deadline);
+    Status error = co_await BeginAttempt(*request.mutable_session(), kIsMutation, deadline);
     if (error.ok()) {
       Result<Response> response = co_await context_.router.Call(
           shard_, method, request, deadline, ShardRouter::kDefaultAttemptTimeout, record_attempt, accept_response);

@@ -29,6 +29,11 @@ WallTime GetNextChangeTime(const pb::Attributes& attributes, WallTime now) {
   return std::min(attributes.ctime() + 1, now + kMaxClockLead);
 }
 
+bool IsMtimeSetAfterWrites(WallTime base_mtime, WallTime write_time, const pb::Attributes& attributes) {
+  return attributes.mtime() != base_mtime && attributes.mtime() != attributes.ctime() &&
+         attributes.ctime() > write_time;
+}
+
 void ApplyWriteTime(WallTime write_time, WallTime now, pb::Attributes& attributes) {
   attributes.set_mtime(std::min(std::max(write_time, GetMinWriteTime(attributes)), now + kMaxClockLead));
   attributes.set_ctime(std::max(attributes.ctime(), attributes.mtime()));

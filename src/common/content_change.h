@@ -17,6 +17,9 @@ WallTime GetMinWriteTime(const pb::Attributes& attributes);
 // The ctime for a change other than a write. It is `now`, unless a writer's clock has put the ctime ahead of that.
 WallTime GetNextChangeTime(const pb::Attributes& attributes, WallTime now);
 
+// Whether utimensat has overtaken buffered writes, which have replaced `base_mtime`.
+bool IsMtimeSetAfterWrites(WallTime base_mtime, WallTime write_time, const pb::Attributes& attributes);
+
 // Sets mtime and ctime for a write at `write_time`. A clock that is far ahead of `now` is not trusted.
 void ApplyWriteTime(WallTime write_time, WallTime now, pb::Attributes& attributes);
 

@@ -33,6 +33,18 @@ def test_writer_cannot_remove_a_privilege_bit_by_chmod(shared_cluster, directory
     assert stat.S_IMODE(path.stat().st_mode) == 0o775 | bit
 
 
+@requires_root
+def test_chown_without_ids_removes_the_setuid_bit_as_on_a_local_disk(directory):
+    path = directory / "program"
+    path.touch()
+    os.chown(path, OWNER.uid, OWNER.gid)
+    path.chmod(0o4755)
+    assert GROUP_MEMBER.call(get_errno, os.chown, path, -1, -1) == errno.EPERM
+    assert stat.S_IMODE(path.stat().st_mode) == 0o4755
+    OWNER.call(os.chown, path, -1, -1)
+    assert stat.S_IMODE(path.stat().st_mode) == 0o755
+
+
 def set_times(path, atime, mtime):
     times = (ctypes.c_long * 4)(0, atime, 0, mtime)
     return ctypes.get_errno() if ctypes.CDLL(None, use_errno=True).utimensat(AT_FDCWD, bytes(path), times, 0) else 0

@@ -1,4 +1,4 @@
-"""Calls that go on without another mount's buffer, although the writer gets no error."""
+"""A call sees another mount's buffer, or else the writer gets an error."""
 
 import concurrent.futures
 import contextlib
@@ -8,19 +8,10 @@ import pytest
 
 from support.errors import get_errno
 from support.files import MIB
-from support.marks import expect_failure
 from support.waiting import start_call
 
-ORDER_BUG = expect_failure("a paused mount's buffered append lands after a later write", strict=False)
-BLOCK_COUNT_BUG = expect_failure("a stat that has missed writes into a hole is not reported", strict=False)
-LINK_BUG = expect_failure("link lowers the kernel's size to the committed one", strict=False)
 
-
-def parametrize_trigger(name, bug):
-    return pytest.mark.parametrize(name, [pytest.param(False, id="control"), pytest.param(True, id="bug", marks=bug)])
-
-
-@parametrize_trigger("is_buffered", ORDER_BUG)
+@pytest.mark.parametrize("is_buffered", [False, True])
 def test_late_append_precedes_a_later_write(cluster, is_buffered):
     path, other_path = (mount / "log" for mount in cluster.mounts)
     mount = cluster.get_process("mount-0")
@@ -37,7 +28,7 @@ def test_late_append_precedes_a_later_write(cluster, is_buffered):
     assert error_number != 0 or other_path.read_bytes() == b"first\nsecond\n"
 
 
-@parametrize_trigger("is_buffered", BLOCK_COUNT_BUG)
+@pytest.mark.parametrize("is_buffered", [False, True])
 def test_writer_learns_of_a_stat_that_has_shown_only_a_hole(cluster, is_buffered):
     path, other_path = (mount / "file" for mount in cluster.mounts)
     mount = cluster.get_process("mount-0")
@@ -60,7 +51,7 @@ def count_sent_bytes(file):
     return byte_count
 
 
-@parametrize_trigger("has_link", LINK_BUG)
+@pytest.mark.parametrize("has_link", [False, True])
 def test_link_keeps_the_size_of_another_mounts_buffer(cluster, has_link):
     path, other_path = (mount / "file" for mount in cluster.mounts)
     data_nodes = cluster.list_processes("data")

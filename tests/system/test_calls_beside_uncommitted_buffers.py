@@ -11,7 +11,7 @@ import pytest
 from support import partition
 from support.errors import get_errno
 from support.files import MIB, append_bytes, assert_same_bytes, make_content
-from support.marks import expect_failure, requires_root
+from support.marks import requires_root
 from support.waiting import start_call
 
 # Longer than the 0.5 s after which an open gets the attributes from the buffering mount, and than a session lease.
@@ -24,8 +24,6 @@ with open(sys.argv[1], "ab", buffering=0) as file:
     print("written", flush=True)
     sys.stdin.read()
 """
-
-REJECTED_REPORT_BUG = expect_failure("after a change, stat waits for a mount that reaches no data node", strict=False)
 
 
 def sync_file(path):
@@ -72,9 +70,7 @@ def test_size_matches_the_content_after_the_buffering_mount_is_killed(cluster, h
 
 
 @requires_root
-@pytest.mark.parametrize(
-    "has_append", [pytest.param(False, id="unchanged"), pytest.param(True, id="appended", marks=REJECTED_REPORT_BUG)]
-)
+@pytest.mark.parametrize("has_append", [False, True], ids=["unchanged", "appended"])
 def test_stat_succeeds_beside_a_mount_without_data_nodes(stopped_cluster, has_append):
     cluster = stopped_cluster
     partition.create_network_namespace(cluster)

@@ -5,7 +5,7 @@ import os
 
 import pytest
 
-from support.marks import expect_failure, requires_root
+from support.marks import requires_root
 from support.users import OWNER
 
 pytestmark = [
@@ -17,10 +17,7 @@ BYTES_LIMIT = 1 << 20
 BLOCK_SIZE = 1 << 16
 
 
-@pytest.mark.parametrize(
-    "is_open",
-    [False, pytest.param(True, marks=expect_failure("fchown keeps the former owner's limit", strict=False))],
-)
+@pytest.mark.parametrize("is_open", [False, True])
 def test_writes_below_the_limit_are_kept_after_fchown(cluster, is_open):
     cluster.run_firn("quota", "set", "--user", OWNER.uid, "--bytes", f"{BYTES_LIMIT}B", cluster.mounts[0])
     path = cluster.mounts[0] / "file"

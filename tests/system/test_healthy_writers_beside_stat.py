@@ -10,14 +10,13 @@ import pytest
 from support import partition
 from support.errors import get_errno
 from support.files import MIB
-from support.marks import expect_failure, requires_root
+from support.marks import requires_root
 from support.waiting import start_call, wait_until
 
 pytestmark = [requires_root, pytest.mark.cluster_options(shards=1, meta_threads=1)]
 
 ETHERNET_MTU = 1500
 LOOPBACK_MTU = 65536
-LARGE_SEGMENTS = expect_failure("uploads in 64 KiB segments overflow a slow link's queue and delay polls", strict=False)
 
 
 @pytest.fixture
@@ -71,7 +70,7 @@ def test_close_succeeds_on_a_saturated_link(isolatable_cluster):
             writer.result()
 
 
-@pytest.mark.parametrize("mtu", [ETHERNET_MTU, pytest.param(LOOPBACK_MTU, marks=LARGE_SEGMENTS)])
+@pytest.mark.parametrize("mtu", [ETHERNET_MTU, LOOPBACK_MTU])
 def test_close_succeeds_beside_frequent_stats(isolatable_cluster):
     """Each write precedes the first stat of its file, so it is buffered."""
     cluster = isolatable_cluster

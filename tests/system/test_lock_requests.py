@@ -10,21 +10,17 @@ import subprocess
 import pytest
 
 from support.errors import get_errno
-from support.marks import expect_failure, requires_root
+from support.marks import requires_root
 from support.users import ROOT
 
 SIGNAL_COUNT = 30
-
-STALE_END_BUG = expect_failure("a lock at SEEK_END uses the size from before another mount's append")
 
 
 def lock_next_record(file):
     fcntl.lockf(file, fcntl.LOCK_EX | fcntl.LOCK_NB, 100, 0, os.SEEK_END)
 
 
-@pytest.mark.parametrize(
-    "has_seek", [pytest.param(True, id="after_seek"), pytest.param(False, id="alone", marks=STALE_END_BUG)]
-)
+@pytest.mark.parametrize("has_seek", [True, False], ids=["after_seek", "alone"])
 def test_locks_at_the_end_of_the_file_exclude_each_other(directories, has_seek):
     path, other_path = (directory / "file" for directory in directories)
     with path.open("ab") as file, other_path.open("ab", buffering=0) as other_file:

@@ -9,13 +9,12 @@ import pytest
 from support import partition
 from support.errors import get_errno
 from support.files import MIB
-from support.marks import expect_failure, requires_root
+from support.marks import requires_root
 from support.waiting import start_call
 
 
 @requires_root
 @pytest.mark.cluster_options(shards=1, meta_threads=1)
-@expect_failure("at 1 Mbit/s and 300 ms, another mount's stat makes an uploader's close fail", strict=False)
 def test_close_succeeds_beside_a_stat_on_a_low_bandwidth_link(stopped_cluster):
     cluster = stopped_cluster
     partition.create_network_namespace(cluster)

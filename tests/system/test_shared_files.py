@@ -5,6 +5,8 @@ import errno
 import fcntl
 import os
 import random
+import shutil
+import subprocess
 
 import pytest
 
@@ -220,3 +222,18 @@ def test_paused_writer_keeps_the_writes_that_nobody_has_overtaken(cluster, open_
     os.pwrite(first, b"C", 0)
     os.fsync(first)
     assert os.pread(second, 100, 0) == os.pread(first, 100, 0) == b"CBBBAAAABBBB"
+
+
+def test_running_program_and_writer_exclude_each_other(directories):
+    path, other_path = (directory / "program" for directory in directories)
+    for _ in range(2):  # Each step directly follows a close or an exit on the other mount.
+        shutil.copy("/bin/cat", path)
+        with subprocess.Popen([other_path], stdin=subprocess.PIPE) as program:
+            with raises_errno(errno.ETXTBSY):
+                path.open("wb")
+            with raises_errno(errno.ETXTBSY):
+                os.truncate(path, 0)
+        assert program.returncode == 0
+        with path.open("r+b"), raises_errno(errno.ETXTBSY):
+            subprocess.run([other_path, os.devnull], check=True)
+        subprocess.run([other_path, os.devnull], check=True)

@@ -1,5 +1,6 @@
 """Holes, fallocate and O_TMPFILE."""
 
+import concurrent.futures
 import errno
 import mmap
 import os
@@ -10,7 +11,7 @@ import pytest
 
 from support.errors import get_errno, raises_errno
 from support.files import KIB, MIB, assert_same_bytes, make_content, write_file
-from support.waiting import wait_until
+from support.waiting import start_call, wait_until
 
 BLOCK_SIZE = 512
 
@@ -179,3 +180,12 @@ def test_tmpfile_is_refused_so_that_libraries_fall_back(directory):
         file.seek(0)
         assert file.read() == b"content"
     assert os.listdir(directory) == []
+
+
+def test_allocation_waits_out_a_pause_of_all_data_nodes(cluster):
+    with (cluster.mounts[0] / "file").open("wb") as file:
+        with cluster.pause(*cluster.list_processes("data")):
+            allocation = start_call(os.posix_fallocate, file.fileno(), 0, MIB)
+            concurrent.futures.wait([allocation], timeout=2)
+        allocation.result(timeout=30)
+        assert os.fstat(file.fileno()).st_size == MIB

@@ -5,7 +5,6 @@ import time
 
 import pytest
 
-from support.marks import expect_failure
 from support.timed_calls import time_calls
 from support.waiting import call_within
 
@@ -14,7 +13,6 @@ FILE_COUNT = 8
 
 
 @pytest.mark.cluster_options(shards=1, movers=1)
-@expect_failure("the first write to a shared file after a session expiry and a failover gives ETIMEDOUT", strict=False)
 def test_shared_write_succeeds_after_a_session_expiry_and_a_failover(cluster):
     """The mount has no buffered write during its pause, so no read can have missed one."""
     mount, leader = cluster.get_process("mount-0"), cluster.find_leader()

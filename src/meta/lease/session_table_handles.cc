@@ -8,16 +8,13 @@
 namespace firn::meta {
 namespace {
 
-// A query can be lost, or ignored at first.
-constexpr Duration kQueryInterval = 100ms;
-
-// A change waits this long for a writer that answers, but has not committed its buffer.
-constexpr Duration kRecallTimeout = kRequestTimeout / 2;
 // A read waits this long if the writer is slow. Otherwise the delay is the cluster's, and it waits until it fails.
 constexpr Duration kSlowWriterTimeout = kRequestTimeout * 4 / 5;
 constexpr Duration kSlowWriterContentTimeout = 2 * kSlowWriterTimeout;
 // A healthy writer repeats a lost poll only after 0.8 s, whatever the session lease.
 constexpr Duration kMinSilenceTimeout = 1s;
+// On a congested link, TCP needs about this many round trips to deliver a poll that is lost twice.
+constexpr int kSilentRoundTripCount = 16;
 // A writer that is silent for this long may have died with the buffer that it has reported.
 constexpr Duration kBufferReportTimeout = 2s;
 
@@ -75,6 +72,7 @@ void SessionTable::ReassertHandle(uint64_t session_id, const pb::Handle& handle)
   handles_.Open(session_id, fid, handle.sequence(),
                 is_replaced ? std::min(handle.write_mode(), pb::WRITE_SHARED) : handle.write_mode(),
                 handle.has_late_writes() || (is_replaced && handle.write_mode() >= pb::WRITE_SOLE));
+  handles_.AddUses(session_id, fid, handle.use_bits());
   const pb::ByteRange& range = handle.reserved_range();
   handles_.ExtendWrite(session_id, fid,
                        {.number = handle.reservation(),
@@ -164,19 +162,28 @@ bool SessionTable::StartRecall(uint64_t session_id, Fid fid) {
   return GetNow() < QueryWriter(writer_id, fid, pb::WRITE_EXCLUSIVE).start_time + kQueryInterval;
 }
 
+Duration SessionTable::GetSilenceTimeout(const Session& session) const {
+  const Duration link_timeout = std::min(kSilentRoundTripCount * session.round_trips.GetPeakTime(), kSlowWriterTimeout);
+  return std::max({session_lease_duration_, kMinSilenceTimeout, link_timeout});
+}
+
+bool SessionTable::HasUncommittedWriter(uint64_t session_id, Fid fid) {
+  const Session* writer = FindSession(handles_.FindOtherWriter(session_id, fid, pb::WRITE_EXCLUSIVE));
+  return writer != nullptr && !writer->IsSilentSince(GetNow() - GetSilenceTimeout(*writer));
+}
+
 std::optional<TimePoint> SessionTable::RecallWriteMode(uint64_t session_id, Fid fid, pb::WriteMode mode,
                                                        RecallCause cause) {
   const TimePoint now = GetNow();
   const bool keeps_content = mode == pb::WRITE_EXCLUSIVE;
-  const Duration silence_timeout =
-      keeps_content ? std::max(session_lease_duration_, kMinSilenceTimeout) : kWriteModeDuration;
   const uint64_t writer_id = handles_.FindOtherWriter(session_id, fid, mode);
   Session* writer = FindSession(writer_id);
   if (writer == nullptr) {
     const bool may_be_detached = !AreHandlesKnown() && handles_.GetWriteMode(session_id, fid) < pb::WRITE_SOLE;
-    const TimePoint deadline = start_time_ + std::max(silence_timeout, kWriteModeDuration);
+    const TimePoint deadline = start_time_ + std::max(keeps_content ? session_lease_duration_ : 0s, kWriteModeDuration);
     return may_be_detached && now < deadline ? std::optional(deadline) : std::nullopt;
   }
+  const Duration silence_timeout = std::max(GetSilenceTimeout(*writer), keeps_content ? 0s : kWriteModeDuration);
   HandleTable::Recall& recall = QueryWriter(writer_id, fid, mode);
   if (writer->IsSilentSince(now - kBufferReportTimeout)) recall.report.reset();
   // A query ends the writer's poll. Only a probe shows that its messages arrive, but late.
@@ -186,8 +193,10 @@ std::optional<TimePoint> SessionTable::RecallWriteMode(uint64_t session_id, Fid 
     recall.has_timed_out |= now >= recall.start_time + kRecallTimeout;
     const Duration read_timeout = cause == RecallCause::kContentRead ? kSlowWriterContentTimeout : kSlowWriterTimeout;
     if (writer->probes.IsSlow()) recall.slow_duration = std::max(recall.slow_duration, now - recall.start_time);
-    if (cause == RecallCause::kChange ? !recall.has_timed_out : recall.slow_duration < read_timeout)
-      return recall.next_query_time;
+    // Once a change has overtaken the buffer, no report can give the attributes.
+    const bool waits_as_change =
+        cause == RecallCause::kChange || (cause == RecallCause::kAttributeRead && recall.rejects_reports);
+    if (waits_as_change ? !recall.has_timed_out : recall.slow_duration < read_timeout) return recall.next_query_time;
   }
   if (keeps_content || writer->is_probably_dead) handles_.RecordStaleReader(writer_id, fid);
   return std::nullopt;

@@ -173,13 +173,12 @@ bool CanRecordExactRanges(const pb::Inode& inode, const pb::CommitWrite& commit)
 }
 
 uint64_t GetBaseOfWritePart(const pb::Inode& inode, uint64_t client_id, uint64_t data_version, uint64_t begin,
-                            uint64_t offset) {
+                            uint64_t offset, bool was_protected) {
   const pb::ChangeHistory& history = inode.change_history();
   if (!EndsAtVersion(history, inode.attributes().data_version()) || data_version < history.start_data_version())
     return data_version;
-  // The changes of several clients are merged only while all split writes have their reservations.
   for (const Change& change : history.changes()) {
-    if (change.client_id() == 0) data_version = std::max(data_version, change.data_version());
+    if (was_protected && change.client_id() == 0) data_version = std::max(data_version, change.data_version());
   }
   const bool has_changed_end = std::ranges::any_of(history.changes(), [&](const Change& change) {
     return change.data_version() > data_version && change.end() >= inode.attributes().size();

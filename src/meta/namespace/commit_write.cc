@@ -45,12 +45,6 @@ bool HasValidSources(const pb::CommitWrite& request) {
   return true;
 }
 
-// Whether utimensat has overtaken the buffered writes, because their client did not answer its recall.
-bool IsMtimeSetAfterWrites(const pb::CommitWrite& request, const pb::Attributes& attributes) {
-  return request.has_base_mtime() && attributes.mtime() != request.base_mtime() &&
-         attributes.mtime() != attributes.ctime() && attributes.ctime() > request.write_time();
-}
-
 }  // namespace
 
 uint32_t GetUnprivilegedMode(const ShardState& state, const pb::Credentials& caller, const pb::Attributes& attributes) {
@@ -128,8 +122,9 @@ ErrorCode CommitWrite(ShardState& state, const pb::Credentials& caller, const pb
   attributes.set_size(new_size);
   if (!inode.tiering().has_name_hint()) OfferNameHint(state, inode, request.name_hint());
   if (is_compaction || request.extents().empty()) return pb::OK;
-  const auto later_mtime =
-      IsMtimeSetAfterWrites(request, attributes) ? std::optional(attributes.mtime()) : std::nullopt;
+  const bool keeps_mtime =
+      request.has_base_mtime() && IsMtimeSetAfterWrites(request.base_mtime(), request.write_time(), attributes);
+  const auto later_mtime = keeps_mtime ? std::optional(attributes.mtime()) : std::nullopt;
   RecordContentChange(state, caller, inode, is_append,
                       request.has_write_time() ? std::optional(request.write_time()) : std::nullopt);
   if (later_mtime) attributes.set_mtime(*later_mtime);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/attribute_changes.h"
 #include "common/content_change.h"
 #include "common/limits.h"
 #include "common/permissions.h"
@@ -56,6 +57,16 @@ ErrorCode CheckQuotas(const ShardState& state, const pb::Credentials& caller, co
   return state.usage().CheckChange(inode, request.has_size() ? request.size() : attributes.size(), owner);
 }
 
+ErrorCode RemovePrivilegeBits(const ShardState& state, const pb::Credentials& caller, const pb::SetAttributes& request,
+                              pb::Attributes& attributes) {
+  const uint32_t mode = GetUnprivilegedMode(state, caller, attributes);
+  if (mode == attributes.mode() || S_ISDIR(mode)) return pb::OK;
+  // Another user's write removes the bits at its commit.
+  if (!IsOwnerOrSuperuser(caller, attributes)) return request.is_open_for_writing() ? pb::OK : pb::NOT_PERMITTED;
+  attributes.set_mode(mode);
+  return pb::OK;
+}
+
 void SetOwnerAndMode(const ShardState& state, const pb::Credentials& caller, const pb::SetAttributes& request,
                      pb::Attributes& attributes) {
   const uint32_t unprivileged_mode = GetUnprivilegedMode(state, caller, attributes);  // Depends on the old group.
@@ -88,6 +99,9 @@ ErrorCode SetAttributes(ShardState& state, const pb::Credentials& caller, const 
   if (const ErrorCode error = CheckQuotas(state, caller, request, inode); error != pb::OK) return error;
 
   const pb::Attributes previous = attributes;
+  if (state.entry_version() >= pb::COMMAND_VERSION_FORMAT_4 && SetsNothing(request)) {
+    if (const ErrorCode error = RemovePrivilegeBits(state, caller, request, attributes); error != pb::OK) return error;
+  }
   SetOwnerAndMode(state, caller, request, attributes);
   RecordPermissionChange(state, previous, attributes);
   // A client whose session has ended may still buffer writes, and only a new version supersedes them. That version

@@ -26,6 +26,9 @@ class MutationService {
   Status ValidateRequest(const pb::MutateRequest& request) const;
   // For a change of the content or the attributes of `fid`; see pb::WriteMode.
   Task<Result<LeaderCore::Applied>> RecallAndExecute(Fid fid, pb::Command& command, uint32_t age_ms);
+  // See SessionTable::CheckConflictingUses. Any other change follows an open for writing.
+  Result<std::optional<TimePoint>> CheckTruncationByPath(const pb::MutateCommand& command, TimePoint start_time);
+  void RecordAppendAsRead(uint64_t session_id, Fid fid);
   Task<Result<LeaderCore::Applied>> ExecuteWritePart(pb::Command& command, uint32_t age_ms);
   Task<> WaitForOutdatedPages(uint64_t session_id, Fid fid, TimePoint deadline);
   Task<Result<LeaderCore::Applied>> Execute(pb::Command& command, uint32_t age_ms);

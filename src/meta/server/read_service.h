@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "meta/lease/compaction_claims.h"
 #include "meta/server/access_recorder.h"
 #include "meta/server/leader_core.h"
 #include "meta/server/tiering_service.h"
@@ -71,6 +72,9 @@ class ReadService {
   Result<std::shared_ptr<const pb::Inode>> ReadDirectoryInode(Fid fid, const pb::Credentials& caller,
                                                               uint32_t access_bits) const;
   uint64_t FindBlockingIntent(const ReadSet& read_set, uint64_t start_index) const;
+  // As SessionTable::CheckConflictingUses, and also for a conflicting write mode.
+  Result<std::optional<TimePoint>> QueryConflictingHandles(uint64_t session_id, const ReadSet& read_set,
+                                                           TimePoint start_time);
   std::optional<TimePoint> RecallConflictingWriter(uint64_t session_id, const ReadSet& read_set, TimePoint start_time);
   // The report of another session's buffer that can complete the response, or null.
   const pb::BufferReport* FindBufferReport(uint64_t session_id, const ReadSet& read_set) const;
@@ -78,6 +82,7 @@ class ReadService {
 
   LeaderCore& core_;
   TieringService& tiering_;
+  mutable CompactionClaims compaction_claims_;
   AccessRecorder accesses_{core_};
 };
 

@@ -40,6 +40,7 @@ Task<Result<pb::PollResponse>> SessionService::Poll(const CallContext& /*context
     pb::Handle& handle = *request.add_open_handles();
     handle.set_fid(result->mutate().attributes().fid());
     handle.set_sequence(create.handle_sequence());
+    handle.set_use_bits(pb::USE_WRITE);
   }
   Result<pb::PollResponse> response = co_await core_.GetSessions().Poll(request);
   FIRN_CO_RETURN_IF_ERROR(response);

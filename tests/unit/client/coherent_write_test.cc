@@ -29,6 +29,12 @@ class CoherentWriteTest : public ClientTest {
     filter_ = [this](const sim::Message& message) { return &message.target != first_.process; };
   }
 
+  void DropCommitReplies() {
+    filter_ = [this](const sim::Message& message) {
+      return &message.target != first_.process || message.method != methods::kMutate.id;
+    };
+  }
+
   ErrorCode HealAndClose() {
     filter_ = nullptr;
     return Run(first_, first_->Close(handle_)).code();
@@ -248,7 +254,7 @@ TEST_F(CoherentWriteTest, BufferReportDoesNotUndoACommittedMtime) {
   pb::SetAttributes change;
   change.set_fid(fid_);
   change.set_mtime(9);
-  DropRepliesToWriter();
+  DropCommitReplies();
   const auto result = world_.Start(*first_.process, first_->SetAttributes(root_, change));
   world_.RunFor(100ms);
   filter_ = nullptr;
@@ -285,6 +291,101 @@ TEST_F(CoherentWriteTest, LateCommitOfOtherRangesSucceeds) {
   EXPECT_OK(Write(second_, other, 3, "b"));
   EXPECT_EQ(HealAndClose(), pb::OK);
   EXPECT_EQ(ReadFile(second_, fid_), "aabb....");
+}
+
+TEST_F(CoherentWriteTest, AppendBehindALaterExtensionIsReported) {
+  EXPECT_OK(Run(first_, first_->Append(handle_, "a", {.is_coherent = true})));
+  IsolateWriter();
+  EXPECT_OK(Write(second_, Open(second_, fid_, kWriteAccess), 9, "b"));
+  EXPECT_EQ(HealAndClose(), pb::TIMED_OUT);
+}
+
+TEST_F(CoherentWriteTest, AppendAfterALaterOverwriteSucceeds) {
+  EXPECT_OK(Run(first_, first_->Append(handle_, "a", {.is_coherent = true})));
+  IsolateWriter();
+  EXPECT_OK(Write(second_, Open(second_, fid_, kWriteAccess), 0, "b"));
+  EXPECT_EQ(HealAndClose(), pb::OK);
+  EXPECT_EQ(ReadFile(second_, fid_), "b.......a");
+}
+
+TEST_F(CoherentWriteTest, ExtensionThatALaterAppendHasMissedIsReported) {
+  EXPECT_OK(Write(first_, handle_, 20, "a"));
+  IsolateWriter();
+  EXPECT_OK(Run(second_, second_->Append(Open(second_, fid_, kWriteAccess), "b", {.is_coherent = true})));
+  EXPECT_EQ(HealAndClose(), pb::TIMED_OUT);
+}
+
+// `first_` has buffered an append that it cannot store, but it answers the shard.
+class UncommittedBufferTest : public CoherentWriteTest {
+ protected:
+  void SetUp() override {
+    CoherentWriteTest::SetUp();
+    filter_ = [this](const sim::Message& message) {
+      return &message.source != first_.process || std::ranges::count(data_nodes_, &message.target) == 0;
+    };
+    EXPECT_OK(Run(first_, first_->Append(handle_, "a", {.is_coherent = true})));
+  }
+};
+
+TEST_F(UncommittedBufferTest, ChangesOfAttributesKeepTheReportedSize) {
+  Open(second_, fid_, kReadAccess);
+  pb::SetAttributes change;
+  change.set_fid(fid_);
+  change.set_mtime(9);
+  EXPECT_EQ(Run(second_, second_->SetAttributes(root_, change))->size(), 9);
+  EXPECT_EQ(Run(second_, second_->Link(root_, fid_, kRootFid, "link"))->size(), 9);
+  const pb::Attributes reported = Run(second_, second_->GetAttributes(root_, fid_))->attributes;
+  EXPECT_EQ(HealAndClose(), pb::OK);
+  for (const pb::Attributes& file : {reported, Run(second_, second_->GetAttributes(root_, fid_))->attributes})
+    EXPECT_EQ(std::pair(file.size(), file.mtime()), std::pair(uint64_t{9}, int64_t{9}));
+}
+
+TEST_F(UncommittedBufferTest, ReportOmitsAWriteThatHasNotReturned) {
+  EXPECT_EQ(Run(second_, second_->GetAttributes(root_, fid_))->attributes.size(), 9);
+  const auto append = world_.Start(*first_.process, first_->Append(handle_, "b", {.is_coherent = true}));
+  EXPECT_EQ(Run(second_, second_->GetAttributes(root_, fid_))->attributes.size(), 9);
+  world_.RunFor(15s);
+  EXPECT_EQ(append->value().code(), pb::TIMED_OUT);
+}
+
+TEST_F(UncommittedBufferTest, SyncOfAnotherWriterWaitsForTheBuffer) {
+  const FileHandle other = Open(second_, fid_, kWriteAccess);
+  EXPECT_EQ(Run(second_, second_->Flush(other)).code(), pb::TIMED_OUT);
+  EXPECT_EQ(HealAndClose(), pb::OK);
+  EXPECT_OK(Run(second_, second_->Flush(other)));
+}
+
+TEST_F(CoherentWriteTest, StatWaitsLongerForAWriterOnACongestedLink) {
+  EXPECT_OK(Write(first_, handle_, 8, "a"));
+  world_.GetFabric().SetDelayFunction(
+      [this](const sim::Message& message) { return &message.source == first_.process ? 200ms : 0ms; });
+  world_.RunFor(1800ms);
+  IsolateWriter();  // As when its polls are lost in the link's queue.
+  const auto inode = world_.Start(*second_.process, second_->GetAttributes(root_, fid_));
+  world_.RunFor(1500ms);
+  filter_ = nullptr;
+  world_.RunFor(5s);
+  EXPECT_EQ(inode->value()->attributes.size(), 9);
+  EXPECT_EQ(HealAndClose(), pb::OK);
+}
+
+class FastClockTest : public CoherentWriteTest {
+ protected:
+  void Configure() override { first_clock_.wall_offset = 1h; }
+};
+
+TEST_F(FastClockTest, CommittedBufferIsNotReportedAgain) {
+  for (sim::Process* node : data_nodes_) node->Pause();
+  EXPECT_OK(Run(first_, first_->Append(handle_, "a", {.is_coherent = true})));
+  EXPECT_EQ(Run(second_, second_->GetAttributes(root_, fid_))->attributes.size(), 9);
+  DropCommitReplies();
+  for (sim::Process* node : data_nodes_) node->Resume();
+  world_.RunFor(2s);
+  const auto inode = world_.Start(*second_.process, second_->GetAttributes(root_, fid_));
+  world_.RunFor(1s);
+  EXPECT_EQ(HealAndClose(), pb::OK);
+  world_.RunFor(1s);
+  EXPECT_EQ(inode->value()->attributes.mtime(), Run(second_, second_->GetAttributes(root_, fid_))->attributes.mtime());
 }
 
 }  // namespace

@@ -167,6 +167,23 @@ TEST_F(FileIoTest, StridedWritesShareChunksAndAreCompacted) {
   EXPECT_TRUE(ReadFile(first_, fid) == content);
 }
 
+TEST_F(FileIoTest, OnlyOneWriterCompactsASharedFile) {
+  constexpr uint64_t kRecordSize = 400;
+  const Fid fid = CreateFile(first_, "file");
+  const std::array hosts = {&first_, &second_};
+  const std::array handles = {Open(first_, fid), Open(second_, fid)};
+  for (uint64_t index = 0; index < 200; ++index) {
+    Host& host = *hosts[index % 2];
+    EXPECT_OK(Run(host, host->Write(handles[index % 2], index * kRecordSize, MakeContent(kRecordSize))));
+  }
+  for (const int index : {0, 1}) EXPECT_OK(Run(*hosts[index], (*hosts[index])->Close(handles[index])));
+  for (Host* host : hosts) host->request_counts.clear();
+  for (sim::Process* node : data_nodes_) node->GetDisk().GetConditions().sync_latency = 200ms;
+  world_.RunFor(40s);
+  EXPECT_EQ(GetLayout(fid).extents_size(), 1);
+  EXPECT_EQ(first_.request_counts[methods::kWriteChunks.id] + second_.request_counts[methods::kWriteChunks.id], 3);
+}
+
 Task<Status> RewriteFirstByte(Client& client, FileHandle handle, int count) {
   while (count-- > 0) FIRN_CO_RETURN_IF_ERROR(co_await client.Write(handle, 0, "0"));
   co_return Status();

@@ -184,5 +184,18 @@ TEST_F(RestoreTimeoutTest, ReadTimesOutAndTheRestoreGoesOn) {
   EXPECT_EQ(*Run(first_, first_->Read(handle_, 0, 100, RestoreMode::kFail)), kContent);
 }
 
+TEST_F(RestoreTest, BlockedReadReturnsBytesThatAreOverwritten) {
+  for (auto [host, offset] : {std::pair(&first_, 0), std::pair(&second_, 2)}) {
+    read_ = world_.Start(*first_.process, first_->Read(handle_, offset, 2));
+    const FileHandle writer = Open(*host, fid_);
+    for (int index = 0; index < 2; ++index) {
+      world_.RunFor(10s);  // The lease on the layout ends.
+      ASSERT_FALSE(read_->has_value());
+      EXPECT_OK(Run(*host, (*host)->Write(writer, offset + index, "x", {.is_synchronous = true})));
+    }
+    EXPECT_EQ(*FinishRead(1s), "xx");
+  }
+}
+
 }  // namespace
 }  // namespace firn

@@ -138,5 +138,28 @@ TEST_F(SplitWriteTest, WriteThatMayBeAnAppendLeavesNoGap) {
   EXPECT_EQ(ReadFile(second_, fid_), "a");
 }
 
+TEST_F(SplitWriteTest, RestOfAWriteIsRefusedAfterTheOverlappingChangeIsMerged) {
+  constexpr WriteOptions kSynchronous = {.is_synchronous = true};
+  EXPECT_OK(Run(first_, first_->Write(first_handle_, 0, "a", kPart)));
+  first_.process->Pause();
+  EXPECT_OK(Run(second_, second_->Write(second_handle_, 0, "bb", kSynchronous)));
+  world_.RunFor(40s);
+  for (uint64_t offset = 4; offset < 40; offset += 2)
+    EXPECT_OK(Run(second_, second_->Write(second_handle_, offset, "c", kSynchronous)));
+  first_.process->Resume();
+  EXPECT_EQ(Run(first_, first_->Write(first_handle_, 1, "a", kLastPart)).code(), pb::STALE);
+  EXPECT_EQ(ReadFile(second_, fid_).substr(0, 2), "bb");
+}
+
+TEST_F(SplitWriteTest, WriteSucceedsAfterASessionExpiryAndAFailover) {
+  first_.process->Pause();
+  world_.RunFor(35s);
+  GetLeader(GetShard(fid_)).Pause();
+  EXPECT_OK(Run(second_, second_->Append(second_handle_, "b", kLastPart)));
+  first_.process->Resume();
+  EXPECT_OK(Run(first_, first_->Append(first_handle_, "a", kLastPart)));
+  EXPECT_EQ(ReadFile(second_, fid_), "ba");
+}
+
 }  // namespace
 }  // namespace firn

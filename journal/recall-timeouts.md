@@ -1,0 +1,48 @@
+# Calls beside another mount's uncommitted buffer
+
+A buffered write returns without a message. So if its mount is paused, another mount's call must either wait for 30 s or go on without it. The rule is that a call which goes on leaves a record, and the writer's `fsync` or `close` reports it.
+Fencing the silent writer after 8 s would remove that bookkeeping, but each long pause would then lose unsynced data, and it was rejected.
+
+Eight known faults had four causes.
+
+## The shard guessed whether a report was current
+
+It compared sizes and times to tell whether a `BufferReport` described a buffer that was committed already. With a writer's clock over 1 s ahead the stored mtime is clamped, so the guess failed, and the simulator showed times that were never stored.
+A report also included a synchronous write that could still fail.
+
+Each commit raises the data version by one, so the report now names the version at which its returned writes are all committed, and it applies only below that. That replaced three conditions.
+It also carries the commit's `base_mtime`, so `chmod` and `utimensat` no longer invalidate it, and their replies and that of `link` keep the reported size. A clock that goes back no longer lowers a reported mtime.
+After another mount's change of the content no report can be right. A `stat` then failed until the buffer was committed. It now goes on like that change, and counts as a missed read.
+
+## Some dependencies on the buffer were not recorded
+
+| Call that went on | Now |
+| --- | --- |
+| An append, which reads the size | Counts as a missed `stat` |
+| A write that extends the file, before a buffered append | The writer sees that its append has landed at another offset, and reports it |
+| A `stat` that misses writes into a hole | Reported if the commit lowers the hole bytes |
+| `fsync` of a descriptor whose `open` for writing had stopped waiting | Waits for the buffer while its mount answers |
+
+Turning an overtaken append into a write at its original offset would give the order of a local disk without an error, but only if no other mount has appended. It would add a second meaning to a commit, so it was not built.
+
+## A congested link looked like a pause
+
+A writer counted as silent after 1 s. On a link that its own upload fills, one lost poll takes longer than that. `SendLimiter` keeps the queue short, but not short enough at an MTU of 64 KiB or at 1 Mbit/s,
+and `test_close_succeeds_beside_frequent_stats` failed in 2 of 251 and 9 of 250 runs.
+
+| Option | Outcome |
+| --- | --- |
+| A longer timeout for all writers, or for those that upload | Rejected earlier: a paused mount must delay others by at most 1.1 s |
+| Tune the limiter again | Not built. Three rounds of that had each left a link on which it failed |
+| The mount declares congestion from TCP's measurements | Not built. The declaration would wait in the same queue, and the simulator could not check it |
+| Scale the timeout with the measured round trip, as TCP does | Chosen |
+
+Each poll echoes the time of the previous response. The timeout is 16 times the highest round trip that two consecutive polls have reached in the last 10 s, between 1 and 8 s. One late poll does not count, because a pause causes that too.
+**Cost:** a mount that is paused while its round trip exceeds 62 ms delays calls on its buffered files for longer than 1 s. A link that goes from idle to losing every poll for 1 s still counts as a pause.
+
+## A mutation was sent in a session that had probably expired
+
+After a pause of over 30 s, the first attempt went to the former leader and got no answer. The second got `SESSION_EXPIRED`, which then left the outcome unknown, so a healthy write gave `ETIMEDOUT`.
+Checking the file's version afterwards would help only while no other mount writes. Instead, a mutation now waits for a poll if the shard has answered nothing that was sent in the last 25 s. That covers calls on names too.
+
+**Tests.** `coherent_write_test.cc`, `split_write_test.cc`, `test_calls_ahead_of_late_commits.py`, `test_healthy_writers_beside_stat.py`.
