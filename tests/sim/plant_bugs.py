@@ -28,7 +28,7 @@ BUGS = {
         "if (record.copy_count() == 0) update.batch.Put(",
         "if (record.copy_count() == 0 || record.repack_reason() != 0) update.batch.Put(",
     ),
-    "moved_copy_rejected": ("mover/unreadable_copies.cc", "result.has_location() &&", "false &&"),
+    "moved_copy_rejected": ("mover/unreadable_copies.cc", "IsCopyLost(result->code())", "true"),
     "restore_checksum_skipped": (
         "archive/volume_reader.cc",
         "if (piece.checksum == part.copy.checksum ||",
