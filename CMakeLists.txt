@@ -21,6 +21,7 @@ firn_add_module(raft firn_cluster)
 firn_add_module(storage firn_cluster)
 firn_add_module(data firn_storage)
 firn_add_module(archive firn_storage)
+firn_add_module(backend firn_archive firn_runtime PkgConfig::libcurl)
 firn_add_module(meta firn_raft firn_data firn_archive PkgConfig::libzstd)
 firn_add_module(mover firn_data firn_archive)
 firn_add_module(client firn_data)
@@ -32,7 +33,7 @@ firn_add_module(fuse firn_control firn_admin firn_runtime PkgConfig::fuse3)
 
 file(GLOB_RECURSE cli_sources CONFIGURE_DEPENDS src/cli/*.cc)
 add_library(firn_cli OBJECT ${cli_sources})
-target_link_libraries(firn_cli PUBLIC firn_backup firn_fuse firn_metrics firn_mover CLI11::CLI11
+target_link_libraries(firn_cli PUBLIC firn_backend firn_backup firn_fuse firn_metrics firn_mover CLI11::CLI11
                       nlohmann_json::nlohmann_json)
 if(NOT FIRN_SANITIZER)
   # glibc's allocator took a sixth of a metadata server's time.

@@ -75,6 +75,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot reach some or all of its volumes; run firn status"
           runbook: runbook.md#a-bad-volume
+      - alert: FirnSpoolNotStored
+        expr: min_over_time(firn_archive_spooled_bytes[6h]) > 0 and increase(firn_archive_uploads_completed_total[6h]) == 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has stored no volume of its spool for 6 hours"
+          runbook: runbook.md#a-bad-volume
       - alert: FirnFastTierNearlyFull
         expr: sum(max by (shard) (firn_shard_resident_bytes)) / max(firn_shard_fast_tier_capacity > 0) > 0.95
         for: 10m

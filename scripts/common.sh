@@ -57,14 +57,14 @@ install_packages() {
   "${apt[@]}" install -y --no-install-recommends "${missing[@]}" >/dev/null
 }
 
-# Usage: create_conda_prefix DIRECTORY PACKAGE
+# Usage: create_conda_prefix DIRECTORY PACKAGE...
 # Fails if neither micromamba nor conda is on PATH.
 create_conda_prefix() {
   local installer
   installer=$(command -v micromamba || command -v conda) || return 1
-  print_message "installing $2 from conda-forge"
+  print_message "installing ${*:2} from conda-forge"
   rm -rf "$1"
-  "$installer" create --quiet --yes --prefix "$1" --override-channels --channel conda-forge "$2" >/dev/null
+  "$installer" create --quiet --yes --prefix "$1" --override-channels --channel conda-forge "${@:2}" >/dev/null
 }
 
 # Succeeds if this user can mount FUSE file systems. Otherwise prints the cause and the remedy.

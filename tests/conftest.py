@@ -21,6 +21,7 @@ def pytest_addoption(parser):
     parser.addoption("--seed", help="seeds each test, together with its name; default: the commit")
     parser.addoption("--durations-file", type=Path, help="append the wall time and CPU time of each test to this file")
     parser.addoption("--small-clusters", action="store_true", help="use few servers, as an emulated machine needs")
+    parser.addoption("--archive-backend", choices=["command", "minio"], help="give every cluster this back end")
     parser.addoption("--pjdfstest", type=Path, help="a built checkout of pjdfstest; without it that suite is skipped")
 
 

@@ -102,6 +102,7 @@ class ObjectInventory : public Inventory {
   }
 
   Task<Result<ItemPage>> ListStored(NodeId node, ItemId after) override {
+    if (!checked_nodes_.contains(node)) FIRN_CO_RETURN_IF_ERROR(co_await CheckVolumes(node));
     pb::ListCopiesRequest request;
     if (after != ItemId()) *request.mutable_after() = ToObjectId(after);
     const auto response = co_await context_.CallStorageNode(node, methods::kListCopies, request);
@@ -123,7 +124,20 @@ class ObjectInventory : public Inventory {
   }
 
  private:
+  // A node with a back end lists its copies from its own record, which this brings up to date.
+  Task<Status> CheckVolumes(NodeId node) {
+    pb::CheckVolumesRequest request;
+    request.set_request_id(request_id_);
+    while (true) {
+      const auto response = co_await context_.CallStorageNode(node, methods::kCheckVolumes, request);
+      if (response.ok()) checked_nodes_.insert(node);
+      if (response.code() != pb::BUSY) co_return response.status();
+    }
+  }
+
   FsckContext& context_;
+  const uint64_t request_id_ = GetRandom();
+  std::set<NodeId> checked_nodes_;
 };
 
 }  // namespace

@@ -10,6 +10,7 @@
 #include "archive/object_scan.h"
 #include "archive/simulated/simulated_library.h"
 #include "archive/sole_copy_tracker.h"
+#include "archive/spool/volume_uploader.h"
 #include "archive/undelete_marks.h"
 #include "archive/volume_repacker.h"
 #include "archive/volume_scrubber.h"
@@ -40,11 +41,13 @@ constexpr int kReconciliationPauseFactor = 10;
 constexpr Duration kTombstoneLifetime = 7 * 24h;
 constexpr Duration kTombstonePagePause = 100ms;
 constexpr Duration kVolumeCheckInterval = 5s;
+constexpr Duration kBackendCheckInterval = 15s;
 constexpr size_t kMaxReportedVolumeCount = 256;
 
 class ArchiveServer final : public Service {
  public:
-  ArchiveServer(Environment& environment, Network& network, std::unique_ptr<VolumeStore> store)
+  // `spool` is the device of `store`, or null.
+  ArchiveServer(Environment& environment, Network& network, std::unique_ptr<VolumeStore> store, SpooledDevice* spool)
       : node_(environment.node),
         network_(network),
         store_(std::move(store)),
@@ -58,11 +61,13 @@ class ArchiveServer final : public Service {
         transfer_(network, environment.config, *store_, drive_service_.GetDrives(), router_),
         repairer_(*store_, router_, transfer_, sole_copies_),
         repacker_(network, environment.config, *store_, router_, transfer_, repairer_),
-        scrubber_(environment.node, *store_, drive_service_.GetDrives()),
-        watcher_(network, *store_, repairer_, kVolumeCheckInterval),
+        scrubber_(environment.node, *store_, drive_service_.GetDrives(),
+                  FindNode(environment.config, node_)->archive.scrub_interval),
+        watcher_(network, *store_, repairer_, spool != nullptr ? kBackendCheckInterval : kVolumeCheckInterval),
         evacuator_(router_, transfer_, repairer_, [this](NodeId node) { return CopyMarks(node); }),
         map_follower_(environment, 0, {[this](pb::Heartbeat& heartbeat) { return FillHeartbeat(heartbeat); }}),
         server_(network) {
+    if (spool != nullptr) uploader_.emplace(*store_, *spool);
     store_->SetBadCopyHandler([this](const CatalogEntry& copy) { repairer_.RepairBadCopy(copy); });
     server_.RegisterOneWay(methods::kReportBadCopies, [this](const CallContext&, auto& request) { MarkBad(request); });
     server_.Register(methods::kConfirmCopies, [this](const CallContext&, auto& request) { return Confirm(request); });
@@ -150,6 +155,7 @@ class ArchiveServer final : public Service {
     drive_service_.FillStatus(status);
     repacker_.FillStatus(status);
     evacuator_.FillStatus(status);
+    if (uploader_) uploader_->FillStatus(status);
     if (status.storage_error().empty()) status.set_storage_error(store_->GetRecovery().GetListingError().message());
     status.set_has_storage_error(!status.storage_error().empty());
     status.set_unreadable_volume_count(store_->GetUnreadableVolumes().size());
@@ -216,6 +222,7 @@ class ArchiveServer final : public Service {
 
   Task<> RunReconciliation(ShardId shard) {
     co_await WaitUntilPlaced();
+    while (!store_->GetRecovery().GetListingError().ok()) co_await Sleep(kBackgroundRetryDelay);
     for (Duration interval = kFirstReconciliationInterval;;
          interval = std::min(2 * interval, kMaxReconciliationInterval)) {
       const TimePoint start = GetNow();
@@ -400,6 +407,7 @@ class ArchiveServer final : public Service {
   VolumeRepacker repacker_;
   VolumeScrubber scrubber_;
   VolumeWatcher watcher_;
+  std::optional<VolumeUploader> uploader_;
   std::set<ShardId> unreconciled_shards_;  // No comparison with their present history has been completed.
   std::set<ShardId> single_node_shards_;   // Their last comparison began while the cluster had one archive node.
   bool has_dropped_repairs_ = false;
@@ -414,7 +422,8 @@ class ArchiveServer final : public Service {
 
 }  // namespace
 
-Task<Result<std::unique_ptr<Service>>> StartArchiveServer(Environment& environment) {
+Task<Result<std::unique_ptr<Service>>> StartArchiveServerWithBackend(Environment& environment,
+                                                                     std::unique_ptr<VolumeBackend> backend) {
   const ClusterConfig& config = environment.config;
   if (GetDriveCount(config, environment.node) == 0 || config.archive_bandwidth == 0 ||
       config.archive_volume_size == 0) {
@@ -428,13 +437,26 @@ Task<Result<std::unique_ptr<Service>>> StartArchiveServer(Environment& environme
   FIRN_CO_RETURN_IF_ERROR(catalog);
   VolumeDirectoryOwner owner{fmt::format("{}-{}", config.cluster_id, environment.node),
                              std::bind_front(&Catalog::MatchesVolumeFiles, catalog->get())};
-  std::unique_ptr<VolumeDevice> device =
-      CreateSimulatedLibrary(config, GetDriveCount(config, environment.node), *environment.disk, std::move(owner));
+  std::unique_ptr<VolumeDevice> device;
+  SpooledDevice* spool = nullptr;
+  std::optional<Duration> seal_delay;
+  if (backend) {
+    auto opened = co_await SpooledDevice::Open(environment, **catalog, std::move(owner), std::move(backend));
+    FIRN_CO_RETURN_IF_ERROR(opened);
+    spool = opened->get();
+    device = *std::move(opened);
+    seal_delay = FindNode(config, environment.node)->archive.seal_delay;
+  } else if ((*catalog)->GetSummary().backend_fingerprint() != 0 && (*catalog)->HasStoredVolumes()) {
+    co_return Status(pb::INVALID_ARGUMENT, "this node has volumes in a back end, but its [nodes.archive] selects none");
+  } else {
+    device =
+        CreateSimulatedLibrary(config, GetDriveCount(config, environment.node), *environment.disk, std::move(owner));
+  }
   Result<std::unique_ptr<VolumeStore>> store =
-      co_await VolumeStore::Open(*std::move(catalog), std::move(device), environment.node);
+      co_await VolumeStore::Open(*std::move(catalog), std::move(device), environment.node, seal_delay);
   FIRN_CO_RETURN_IF_ERROR(store);
   co_return std::unique_ptr<Service>(
-      std::make_unique<ArchiveServer>(environment, *environment.reactors.front().network, *std::move(store)));
+      std::make_unique<ArchiveServer>(environment, *environment.reactors.front().network, *std::move(store), spool));
 }
 
 }  // namespace firn

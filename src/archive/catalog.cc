@@ -190,15 +190,37 @@ std::vector<VolumeEntry> Catalog::ListVolumes(VolumeId after, size_t limit) cons
   return volumes;
 }
 
-bool Catalog::MatchesVolumeFiles(const std::vector<VolumeId>& volumes) const {
-  if (std::ranges::any_of(volumes, [this](VolumeId volume) { return FindVolume(volume).has_value(); })) return true;
+bool Catalog::HasOwnVolumeWithCopies(bool is_stored) const {
   for (std::vector<VolumeEntry> page = ListVolumes(0, kMaxBatchSize); !page.empty();
        page = ListVolumes(page.back().id, kMaxBatchSize)) {
     for (const auto& [volume, record] : page) {
-      if (!IsImportedVolume(volume) && record.copy_count() > 0 && !record.has_stored()) return false;
+      if (!IsImportedVolume(volume) && record.copy_count() > 0 && record.has_stored() == is_stored) return true;
     }
   }
-  return true;
+  return false;
+}
+
+bool Catalog::MatchesVolumeFiles(const std::vector<VolumeId>& volumes) const {
+  return std::ranges::any_of(volumes, [this](VolumeId volume) { return FindVolume(volume).has_value(); }) ||
+         !HasOwnVolumeWithCopies(/*is_stored=*/false);
+}
+
+bool Catalog::HasStoredVolumes() const { return HasOwnVolumeWithCopies(/*is_stored=*/true); }
+
+void Catalog::SetStoredVolume(VolumeId volume, const std::optional<pb::StoredVolume>& stored) {
+  Update update;
+  pb::VolumeRecord& record = EditVolume(update, volume);
+  record.clear_stored();
+  if (stored) {
+    *record.mutable_stored() = *stored;
+    record.set_size(std::max(record.size(), stored->size()));
+  }
+  Commit(std::move(update));
+}
+
+void Catalog::SetBackendFingerprint(uint64_t fingerprint) {
+  summary_.set_backend_fingerprint(fingerprint);
+  Commit({});
 }
 
 void Catalog::SetVolumeOpen(VolumeId volume, bool is_open) {

@@ -13,11 +13,6 @@
 
 namespace firn {
 
-struct CatalogEntry {
-  ObjectId id;
-  pb::CopyRecord record;
-};
-
 struct VolumeEntry {
   VolumeId id = 0;
   pb::VolumeRecord record;
@@ -66,6 +61,11 @@ class Catalog {
   bool MatchesVolumeFiles(const std::vector<VolumeId>& volumes) const;
   // Adds the volume if it is unknown.
   void SetVolumeOpen(VolumeId volume, bool is_open);
+  // No value makes the volume a spooled one again.
+  void SetStoredVolume(VolumeId volume, const std::optional<pb::StoredVolume>& stored);
+  // Whether a back end holds a volume with copies.
+  bool HasStoredVolumes() const;
+  void SetBackendFingerprint(uint64_t fingerprint);
   // Call it in ascending order of `begin`.
   void AddUnidentifiedRange(VolumeId volume, uint64_t begin, uint64_t end);
   void ClearUnidentifiedRanges(VolumeId volume);
@@ -83,6 +83,7 @@ class Catalog {
     std::map<VolumeId, pb::VolumeRecord> volumes;
   };
 
+  bool HasOwnVolumeWithCopies(bool is_stored) const;
   void ComputeVolumeCounters();
   void RewritePositionKeys();
   std::vector<VolumeId> ListIndexedVolumes(char prefix) const;

@@ -68,6 +68,11 @@ Result<std::vector<PlannedRange>> PlanRanges(VolumeStore& store, VolumeId volume
       result->set_code(pb::NOT_FOUND);
       continue;
     }
+    // The catalog has the headers of an indexed volume, so a restore of the metadata needs no recall.
+    if (range.offset() == 0 && range.length() == 0 && record->has_header()) {
+      if (record->header().has_id()) *result->mutable_copy() = record->header();
+      continue;
+    }
     total_bytes += range.length();
     if (total_bytes > kMaxResponseBytes || response.ranges_size() > kMaxBatchSize) {
       return Status(pb::INVALID_ARGUMENT,

@@ -25,6 +25,7 @@ CopyRepairer::CopyRepairer(VolumeStore& store, ShardRouter& router, CopyTransfer
 
 void CopyRepairer::CheckObject(const pb::ArchiveObject& object) {
   sole_copies_.CheckObject(object);
+  if (!store_.GetRecovery().GetListingError().ok()) return;  // The first inventory comparison follows the listing.
   const auto location = std::ranges::find(object.locations(), node_, &pb::ArchiveLocation::node);
   if (location == object.locations().end()) {
     if (const std::optional<NodeId> replaced_node = FindReplacedNode(router_.GetMap(), object, node_, full_nodes_)) {

@@ -2,6 +2,7 @@
 
 #include "archive/archive_methods.h"
 #include "archive/copy_reader.h"
+#include "cluster/placement.h"
 #include "common/limits.h"
 
 namespace firn {
@@ -20,10 +21,13 @@ pb::DriveStatus::State GetPurpose(const pb::AcquireDriveRequest& request) {
 DriveService::DriveService(Network& network, VolumeStore& store, const ClusterConfig& config)
     : store_(store),
       volume_size_(config.archive_volume_size),
+      recall_latency_(FindNode(config, store.GetNode())->archive.recall_latency),
       drives_(network, store, config.archive_mount_latency, [this](uint64_t lease) { writers_.erase(lease); }),
       server_(network) {
   server_.Register(methods::kAcquireDrive,
                    [this](const CallContext& context, auto& request) { return AcquireDrive(context, request); });
+  server_.Register(methods::kRecallVolumes,
+                   [this](const CallContext&, auto& request) { return RecallVolumes(request); });
   server_.Register(methods::kRenewDrive, [this](const CallContext&, auto& request) { return RenewDrive(request); });
   server_.RegisterOneWay(methods::kReleaseDrive, [this](const CallContext&, auto& request) {
     if (const std::shared_ptr<DriveLease> lease = drives_.FindLease(request.lease())) drives_.Release(*lease);
@@ -82,8 +86,24 @@ Task<Status> DriveService::CheckDriveRequest(const pb::AcquireDriveRequest& requ
   const std::optional<pb::VolumeRecord> volume = store_.GetCatalog().FindVolume(request.volume());
   if (IsImportedVolume(request.volume()) || (volume && volume->copy_count() > 0) ||
       store_.GetRecovery().HasUnidentifiedRanges(request.volume()))
-    co_return Status();
+    co_return request.reads_only_headers() ? Status() : store_.GetDevice().RequireOnline(request.volume());
   co_return Status(pb::NOT_FOUND, fmt::format("this node has no copy in volume {:#x}", request.volume()));
+}
+
+// A node whose disk fails does not answer, so that the shards recall the other copies.
+Task<Result<pb::RecallVolumesResponse>> DriveService::RecallVolumes(const pb::RecallVolumesRequest& request) {
+  VolumeDevice& device = store_.GetDevice();
+  pb::ArchiveNodeStatus status;
+  device.FillStatus(status);
+  if (status.is_stalled() || status.is_volume_directory_unavailable())
+    co_return Status(pb::UNAVAILABLE, "the node cannot use its disk");
+  pb::RecallVolumesResponse response;
+  response.set_recall_latency_ms(ToMilliseconds(recall_latency_));
+  for (const pb::RecallVolumesRequest::Volume& volume : request.volumes()) {
+    if (volume.starts_recall()) device.StartRecall(volume.id(), /*is_background=*/false);
+    response.add_states(device.GetRecallState(volume.id()));
+  }
+  co_return response;
 }
 
 Task<Result<pb::Empty>> DriveService::RenewDrive(const pb::DriveLeaseRequest& request) {

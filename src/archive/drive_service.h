@@ -35,6 +35,7 @@ class DriveService {
   Task<Result<pb::AcquireDriveResponse>> AcquireDrive(const CallContext& context,
                                                       const pb::AcquireDriveRequest& request);
   Task<Status> CheckDriveRequest(const pb::AcquireDriveRequest& request);
+  Task<Result<pb::RecallVolumesResponse>> RecallVolumes(const pb::RecallVolumesRequest& request);
   Task<Result<pb::Empty>> RenewDrive(const pb::DriveLeaseRequest& request);
   Task<Result<pb::ReadCopiesResponse>> ReadRanges(const pb::ReadCopiesRequest& request);
   Task<Result<pb::Empty>> AppendPieces(pb::AppendCopiesRequest& request);
@@ -47,6 +48,7 @@ class DriveService {
 
   VolumeStore& store_;
   const uint64_t volume_size_;
+  const Duration recall_latency_;
   DrivePool drives_;
   std::map<uint64_t, std::shared_ptr<Writer>> writers_;  // By lease.
   uint64_t bytes_read_ = 0;

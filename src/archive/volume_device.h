@@ -3,9 +3,13 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
+#include "common/function.h"
+#include "common/ids.h"
+#include "common/time.h"
 #include "io/disk.h"
 #include "io/task.h"
 #include "proto/archive.pb.h"
@@ -13,6 +17,11 @@
 namespace firn {
 
 using VolumeId = uint64_t;
+
+struct CatalogEntry {
+  ObjectId id;
+  pb::CopyRecord record;
+};
 
 // One holder's use of a drive. The drive executes calls in the order in which they start, and they may overlap.
 class DriveHandle {
@@ -103,6 +112,34 @@ class VolumeDevice {
   virtual Task<std::map<VolumeId, Status>> Remove(std::vector<VolumeId> volumes) = 0;
   // No further block will be written to `volume`.
   virtual void Seal(VolumeId volume) = 0;
+
+  // The rest concerns a device with a back end. The defaults are those of one whose volumes are always online.
+
+  // GetSize answers from the device's own record. This brings that up to date for `volumes` within a fraction of a
+  // second, and returns the errors of those for which it cannot.
+  virtual Task<std::map<VolumeId, Status>> ConfirmVolumes(std::set<VolumeId> /*volumes*/) {
+    co_return std::map<VolumeId, Status>();
+  }
+
+  // Counts as a use of an online volume.
+  virtual pb::RecallState GetRecallState(VolumeId /*volume*/) { return pb::RECALL_ONLINE; }
+  // May do nothing, so repeat it until the volume is online.
+  virtual void StartRecall(VolumeId /*volume*/, bool /*is_background*/) {}
+  // Starts a recall and fails with UNAVAILABLE unless a drive can read `volume` now.
+  Status RequireOnline(VolumeId volume) {
+    if (GetRecallState(volume) == pb::RECALL_ONLINE) return {};
+    StartRecall(volume, /*is_background=*/true);
+    return {pb::UNAVAILABLE, fmt::format("volume {:#x} is being recalled", volume)};
+  }
+
+  // False for an empty volume while it is being uploaded, or while the copies that it has given away are only spooled.
+  virtual bool MayRemove(VolumeId /*volume*/) { return true; }
+
+  // Whether ListVolumes has found `volume` in the back end although the catalog does not call it stored.
+  virtual bool IsUnrecovered(VolumeId /*volume*/) const { return false; }
+  // Passes the copies in the index of such a volume to `visitor`. Returns false if the volume must be scanned instead.
+  using IndexVisitor = Function<void(std::vector<CatalogEntry> copies, WallTime upload_time)>;
+  virtual Task<Result<bool>> ReadIndex(VolumeId /*volume*/, IndexVisitor /*visitor*/) { co_return false; }
 };
 
 }  // namespace firn

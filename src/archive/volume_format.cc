@@ -14,6 +14,11 @@ constexpr uint64_t kScanBufferSize = 4 * kMiB;
 
 bool IsKnownVersion(uint32_t version) { return version == kVolumeFormatVersion || version == kSparseCopyFormatVersion; }
 
+Status MakeChecksumError(const pb::CopyRecord& record) {
+  return {pb::CORRUPTED,
+          fmt::format("checksum mismatch in volume {:#x} at offset {}", record.volume(), record.offset())};
+}
+
 }  // namespace
 
 std::string EncodeCopyHeader(const pb::CopyDescriptor& descriptor) {
@@ -99,21 +104,20 @@ Task<Result<uint64_t>> VolumeScanner::ComputeChecksum(const pb::CopyRecord& reco
   co_return checksum.GetDigest();
 }
 
+Status CheckScannedCopy(const VolumeScanner::ScannedCopy& copy, const ObjectId& id, const pb::CopyRecord& record) {
+  const bool is_intact = !copy.record.is_bad() && ObjectId::FromProto(copy.descriptor.id()) == id &&
+                         copy.record.size() == record.size() && copy.record.checksum() == record.checksum();
+  return is_intact ? Status() : MakeChecksumError(record);
+}
+
 Task<Status> VolumeScanner::VerifyCopy(const ObjectId& id, const pb::CopyRecord& record) {
   if (IsImportedVolume(volume_)) {
     const Result<uint64_t> checksum = co_await ComputeChecksum(record);
     FIRN_CO_RETURN_IF_ERROR(checksum);
-    if (AreChecksumsCompatible(*checksum, record.checksum())) co_return Status();
-  } else {
-    const Result<ScannedCopy> copy = co_await ScanCopy(record.offset());
-    FIRN_CO_RETURN_IF_ERROR(copy);
-    if (!copy->record.is_bad() && ObjectId::FromProto(copy->descriptor.id()) == id &&
-        copy->record.size() == record.size() && copy->record.checksum() == record.checksum()) {
-      co_return Status();
-    }
+    co_return AreChecksumsCompatible(*checksum, record.checksum()) ? Status() : MakeChecksumError(record);
   }
-  co_return Status(pb::CORRUPTED,
-                   fmt::format("checksum mismatch in volume {:#x} at offset {}", volume_, record.offset()));
+  const Result<ScannedCopy> copy = co_await ScanCopy(record.offset());
+  co_return copy.ok() ? CheckScannedCopy(*copy, id, record) : copy.status();
 }
 
 Task<Result<std::string_view>> VolumeScanner::ReadBuffered(uint64_t offset, uint64_t minimum_length) {

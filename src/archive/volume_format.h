@@ -86,4 +86,7 @@ class VolumeScanner {
   std::string buffer_;
 };
 
+// Fails with CORRUPTED unless `copy` is an intact copy of `id` as `record` describes it.
+Status CheckScannedCopy(const VolumeScanner::ScannedCopy& copy, const ObjectId& id, const pb::CopyRecord& record);
+
 }  // namespace firn

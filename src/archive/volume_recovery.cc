@@ -5,8 +5,14 @@
 #include <spdlog/spdlog.h>
 
 #include "common/limits.h"
+#include "io/task_scope.h"
 
 namespace firn {
+namespace {
+
+constexpr size_t kMaxIndexReadCount = 32;
+
+}  // namespace
 
 Task<Status> VolumeRecovery::ScanVolumes() {
   const Result<std::vector<uint64_t>> volumes = co_await device_.ListVolumes();
@@ -14,15 +20,18 @@ Task<Status> VolumeRecovery::ScanVolumes() {
     listing_error_ = Status(pb::UNAVAILABLE, volumes.status().message());
     co_return volumes.status();
   }
+  TaskScope scans;
   for (VolumeId volume : *volumes) {
     const std::optional<pb::VolumeRecord> record = catalog_.FindVolume(volume);
-    if ((record && !record->is_open()) || new_volumes_.contains(volume)) continue;
+    const bool is_remote = device_.IsUnrecovered(volume);
+    if ((record && !record->is_open() && !is_remote) || new_volumes_.contains(volume)) continue;
     catalog_.SetVolumeOpen(volume, true);
-    Status status = co_await ScanVolume(volume);
-    if (status.code() == pb::NOT_SUPPORTED) co_return status;
-    if (status.ok()) continue;
-    spdlog::error("cannot scan volume {:#x}, which is kept for another attempt: {}", volume, status.ToString());
-    scan_errors_[volume] = std::move(status);
+    scans.Spawn(ScanOrDefer(volume));
+    co_await scans.WaitUntilAtMost(is_remote ? kMaxIndexReadCount - 1 : 0);
+  }
+  co_await scans.WaitUntilAtMost(0);
+  for (const auto& [volume, error] : scan_errors_) {
+    if (error.code() == pb::NOT_SUPPORTED) co_return error;
   }
   doubtful_ids_.clear();
   for (VolumeId cursor = 0; !IsImportedVolume(cursor);) {
@@ -38,6 +47,14 @@ Task<Status> VolumeRecovery::ScanVolumes() {
   listing_error_ = Status();
   new_volumes_.clear();
   co_return co_await catalog_.Sync();
+}
+
+Task<> VolumeRecovery::ScanOrDefer(VolumeId volume) {
+  scan_errors_.erase(volume);
+  Status status = co_await ScanVolume(volume);
+  if (status.ok()) co_return;
+  spdlog::error("cannot scan volume {:#x}, which is kept for another attempt: {}", volume, status.ToString());
+  scan_errors_[volume] = std::move(status);
 }
 
 Task<> VolumeRecovery::RepeatFailedScans() {
@@ -58,6 +75,9 @@ Task<> VolumeRecovery::RepeatFailedScans() {
 // Catalogues the intact copies that follow the known ones. Those that nothing names are quarantined later. Any of the
 // other bytes may have been acknowledged, because the catalog may be an old one.
 Task<Status> VolumeRecovery::ScanVolume(VolumeId volume) {
+  const Result<bool> has_index =
+      co_await device_.ReadIndex(volume, std::bind_front(&VolumeRecovery::RecoverIndexedCopies, this));
+  if (!has_index.ok() || *has_index) co_return has_index.status();
   const Result<uint64_t> size = co_await device_.GetSize(volume);
   FIRN_CO_RETURN_IF_ERROR(size);
   uint64_t offset = catalog_.FindVolume(volume)->size();
@@ -96,6 +116,21 @@ void VolumeRecovery::RecoverCopy(const CatalogEntry& copy, bool follows_damage) 
   if (existing && !HaveSameContent(*existing, copy.record) && !replaces_doubtful_copy) return;
   if (follows_damage && (!existing || replaces_doubtful_copy)) doubtful_ids_.insert(copy.id);
   catalog_.PutCopies({copy});
+}
+
+// An index is not verified against its volume, so of two copies of an object the one that was written later stays.
+void VolumeRecovery::RecoverIndexedCopies(std::vector<CatalogEntry> copies, WallTime upload_time) {
+  std::erase_if(copies, [&](const CatalogEntry& copy) {
+    if (catalog_.IsPurged(copy.id)) return true;
+    const std::optional<pb::CopyRecord> existing = catalog_.FindCopy(copy.id);
+    if (!existing) return false;
+    if (copy.record.is_bad() || !HaveSameContent(*existing, copy.record)) return true;
+    if (existing->is_bad() || existing->volume() == copy.record.volume()) return false;
+    const pb::VolumeRecord volume = *catalog_.FindVolume(existing->volume());
+    return volume.has_stored() ? volume.stored().upload_time() > upload_time
+                               : !device_.IsUnrecovered(existing->volume());
+  });
+  catalog_.PutCopies(copies);
 }
 
 Status VolumeRecovery::GetScanError(VolumeId volume) const {

@@ -41,7 +41,9 @@ class VolumeRecovery {
   Task<> ReleaseUnidentifiedRanges();
 
  private:
+  Task<> ScanOrDefer(VolumeId volume);
   Task<Status> ScanVolume(VolumeId volume);
+  void RecoverIndexedCopies(std::vector<CatalogEntry> copies, WallTime upload_time);
   void RecoverCopy(const CatalogEntry& copy, bool follows_damage);
 
   Catalog& catalog_;

@@ -8,6 +8,7 @@
 
 #include "archive/archive_methods.h"
 #include "archive/object_scan.h"
+#include "cluster/placement.h"
 #include "common/retry_delays.h"
 
 namespace firn {
@@ -154,6 +155,7 @@ Task<> VolumeRepacker::WaitForNextSelection() {
 Task<> VolumeRepacker::RunBackgroundSelection() {
   std::map<VolumeId, uint64_t /*live_bytes*/> candidates;
   std::optional<uint64_t> previous_dead_bytes;
+  const Duration min_volume_age = FindNode(config_, store_.GetNode())->archive.min_volume_age;
   while (true) {
     co_await WaitForNextSelection();
     const uint64_t dead_bytes = catalog_.GetSummary().dead_bytes();
@@ -162,7 +164,9 @@ Task<> VolumeRepacker::RunBackgroundSelection() {
     co_await VisitSparseVolumes(config_.repack_live_percent, [&](const VolumeEntry& volume) {
       if (volume.record.repack_reason() != pb::REPACK_NONE) return;
       const auto previous = previous_candidates.find(volume.id);
-      if (previous != previous_candidates.end() && previous->second == volume.record.live_bytes()) {
+      const bool is_too_young = volume.record.has_stored() && min_volume_age > 0s &&
+                                GetWallTime() - volume.record.stored().upload_time() < min_volume_age.count();
+      if (!is_too_young && previous != previous_candidates.end() && previous->second == volume.record.live_bytes()) {
         store_.QueueRepack(volume.id, pb::REPACK_SPARSE);
       } else {
         candidates[volume.id] = volume.record.live_bytes();

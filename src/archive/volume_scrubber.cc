@@ -13,6 +13,7 @@ constexpr int kPauseFactor = 20;  // After each volume, as a multiple of the tim
 constexpr Duration kRequiredIdleTime = 30s;
 // A node that is never idle still scrubs, on whichever drive is free.
 constexpr Duration kMaxIdleWait = 10min;
+constexpr Duration kSkipPause = 1ms;
 constexpr size_t kPageSize = 1024;
 
 Task<Result<std::string>> ReadRange(DriveHandle& drive, uint64_t offset, uint64_t length) {
@@ -24,8 +25,8 @@ Task<Result<std::string>> ReadRange(DriveHandle& drive, uint64_t offset, uint64_
 
 }  // namespace
 
-VolumeScrubber::VolumeScrubber(NodeId node, VolumeStore& store, DrivePool& drives)
-    : node_(node), store_(store), drives_(drives) {
+VolumeScrubber::VolumeScrubber(NodeId node, VolumeStore& store, DrivePool& drives, Duration recall_interval)
+    : node_(node), store_(store), drives_(drives), recall_interval_(recall_interval) {
   tasks_.Spawn(RunPasses());
   tasks_.Spawn(RecheckUnreadableVolumes());
 }
@@ -34,8 +35,13 @@ Task<> VolumeScrubber::RunPasses() {
   Catalog& catalog = store_.GetCatalog();
   while (true) {
     co_await Sleep(kMinPassPause);
-    while (const std::optional<VolumeId> volume = catalog.FindNextVolume(catalog.GetSummary().scrub_cursor())) {
+    for (std::optional<VolumeId> volume = catalog.FindNextVolume(catalog.GetSummary().scrub_cursor()); volume;
+         volume = catalog.FindNextVolume(*volume)) {
       if (IsSyntheticVolume(*volume)) break;  // These have the highest ids.
+      if (!IsDue(*volume)) {
+        co_await Sleep(kSkipPause);
+        continue;
+      }
       std::optional<CatalogEntry> cursor;
       TimePoint start;
       while (true) {
@@ -45,11 +51,25 @@ Task<> VolumeScrubber::RunPasses() {
         if (status.ok()) break;
         if (status.code() == pb::UNAVAILABLE) co_await Sleep(kRepairRetryDelay);
       }
+      RecordVerification(*volume);
       catalog.SetScrubCursor(*volume);
       co_await Sleep(kPauseFactor * (GetNow() - start));
     }
     if (catalog.GetSummary().scrub_cursor() != 0) catalog.SetScrubCursor(0);
   }
+}
+
+bool VolumeScrubber::IsDue(VolumeId volume) const {
+  const pb::VolumeRecord record = *store_.GetCatalog().FindVolume(volume);
+  const WallTime time = record.stored().verification_time();
+  return time == 0 || (recall_interval_ > 0s && GetWallTime() - time >= recall_interval_.count());
+}
+
+void VolumeScrubber::RecordVerification(VolumeId volume) {
+  std::optional<pb::VolumeRecord> record = store_.GetCatalog().FindVolume(volume);
+  if (!record || !record->has_stored()) return;
+  record->mutable_stored()->set_verification_time(GetWallTime());
+  store_.GetCatalog().SetStoredVolume(volume, record->stored());
 }
 
 Task<> VolumeScrubber::WaitForIdleDrives() {
@@ -83,6 +103,7 @@ Task<Status> VolumeScrubber::ScrubVolume(VolumeId volume, Selection selection, s
     }
     if (!copies.empty()) {
       if (!holder) {
+        FIRN_CO_RETURN_IF_ERROR(store_.GetDevice().RequireOnline(volume));
         holder.emplace(drives_, DriveLease{.purpose = pb::DriveStatus::BACKGROUND, .volume = volume, .holder = node_});
         co_await holder->WaitUntilGranted();
       }

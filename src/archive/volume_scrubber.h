@@ -9,7 +9,9 @@ namespace firn {
 // It verifies unreadable copies again every few seconds.
 class VolumeScrubber {
  public:
-  VolumeScrubber(NodeId node, VolumeStore& store, DrivePool& drives);
+  // A volume in a back end is recalled and read only once it has not been verified for `recall_interval`, unless that
+  // is 0.
+  VolumeScrubber(NodeId node, VolumeStore& store, DrivePool& drives, Duration recall_interval);
 
   uint64_t GetScrubbedBytes() const { return scrubbed_bytes_; }
 
@@ -17,6 +19,8 @@ class VolumeScrubber {
   enum class Selection { kAllCopies, kUnreadableCopies };
 
   Task<> RunPasses();
+  bool IsDue(VolumeId volume) const;
+  void RecordVerification(VolumeId volume);
   Task<> WaitForIdleDrives();
   Task<> RecheckUnreadableVolumes();
   // Advances `cursor` to each copy that it has checked. Fails if the drive is taken away or the medium does not answer.
@@ -26,6 +30,7 @@ class VolumeScrubber {
   const NodeId node_;
   VolumeStore& store_;
   DrivePool& drives_;
+  const Duration recall_interval_;
   uint64_t scrubbed_bytes_ = 0;
   TaskScope tasks_;
 };

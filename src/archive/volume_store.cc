@@ -5,6 +5,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "archive/task_limits.h"
 #include "common/checksum.h"
 #include "common/limits.h"
 
@@ -13,6 +14,8 @@ namespace {
 
 constexpr Duration kReclamationDelay = 1s;
 constexpr Duration kRemovalRetryDelay = 20s;
+constexpr Duration kBackendRecoveryTimeout = 10s;
+constexpr Duration kSealingInterval = 250ms;
 
 // Volume ids come in runs that start at a random multiple of kVolumeRunLength. A stored counter would repeat ids
 // after a wipe or a rollback of the disk.
@@ -22,13 +25,20 @@ constexpr uint64_t kVolumeRunCount = uint64_t{1} << 40;
 }  // namespace
 
 Task<Result<std::unique_ptr<VolumeStore>>> VolumeStore::Open(std::unique_ptr<Catalog> catalog,
-                                                             std::unique_ptr<VolumeDevice> device, NodeId node) {
+                                                             std::unique_ptr<VolumeDevice> device, NodeId node,
+                                                             std::optional<Duration> seal_delay) {
   auto store = std::make_unique<VolumeStore>(std::move(device), node, std::move(catalog));
-  if (const Status status = co_await store->recovery_.ScanVolumes(); !status.ok()) {
+  store->seal_delay_ = seal_delay;
+  const std::optional<Status> result =
+      seal_delay ? co_await RunWithTimeout(store->recovery_.ScanVolumes(), kBackendRecoveryTimeout)
+                 : co_await store->recovery_.ScanVolumes();
+  if (const Status status = result.value_or(Status(pb::UNAVAILABLE, "the back end is still being read"));
+      !status.ok()) {
     if (status.code() != pb::UNAVAILABLE) co_return status;
     spdlog::error("the node starts without its volumes, and waits for them: {}", status.message());
   }
   store->tasks_.Spawn(store->RunReclamation());
+  if (seal_delay) store->tasks_.Spawn(store->RunSealing());
   co_return store;
 }
 
@@ -65,7 +75,8 @@ std::shared_ptr<OpenVolume> VolumeStore::AcquireVolume(VolumeId volume) {
 }
 
 void VolumeStore::ReleaseVolume(std::shared_ptr<OpenVolume> volume, bool is_appendable) {
-  if (is_appendable && !IsQueuedForRepack(volume->id)) {
+  if (volume->size > 0 && !volume->first_release_time) volume->first_release_time = GetNow();
+  if (is_appendable && !IsQueuedForRepack(volume->id) && !IsDueForSealing(*volume)) {
     idle_volumes_[volume->id] = volume;
   } else {
     closing_volumes_.push_back(std::move(volume));
@@ -224,7 +235,10 @@ Task<Result<pb::CopyResults>> VolumeStore::ConfirmCopies(const pb::ConfirmCopies
     AdoptCopy(object);
     if (std::optional<pb::CopyRecord> record = catalog_->FindCopy(id)) copies.push_back({id, *std::move(record)});
   }
-  const VolumeErrors errors = co_await CheckVolumeSizes(copies);
+  std::set<VolumeId> volumes;
+  for (const CatalogEntry& copy : copies) volumes.insert(copy.record.volume());
+  VolumeErrors errors = co_await device_->ConfirmVolumes(std::move(volumes));
+  errors.merge(co_await CheckVolumeSizes(copies));
   pb::CopyResults response;
   for (const pb::ArchiveObject& object : request.objects()) *response.add_results() = DescribeCopy(object, errors);
   // A flush that is still in progress may have added one of these copies.
@@ -258,6 +272,26 @@ Task<Result<pb::ListCopiesResponse>> VolumeStore::ListCopies(ObjectId after) {
 void VolumeStore::CloseVolume(VolumeId volume) {
   device_->Seal(volume);
   catalog_->SetVolumeOpen(volume, false);
+}
+
+bool VolumeStore::IsDueForSealing(const OpenVolume& volume) const {
+  return seal_delay_ && volume.first_release_time && GetNow() >= *volume.first_release_time + *seal_delay_;
+}
+
+void VolumeStore::SealIdleVolumes(bool seals_all) {
+  std::erase_if(idle_volumes_, [&](const auto& item) {
+    const bool is_sealed = seals_all ? item.second->size > 0 : IsDueForSealing(*item.second);
+    if (is_sealed) CloseVolume(item.first);
+    return is_sealed;
+  });
+}
+
+// Only the upload of its volumes empties a full spool.
+Task<> VolumeStore::RunSealing() {
+  while (true) {
+    co_await Sleep(kSealingInterval);
+    if (!idle_volumes_.empty()) SealIdleVolumes((co_await device_->CheckWritable()).code() == pb::BUSY);
+  }
 }
 
 void VolumeStore::ScheduleReclamation() {
@@ -307,7 +341,15 @@ Task<Status> VolumeStore::ReclaimVolumes() {
       CloseVolume(volume);
     }
     const pb::VolumeRecord record = *catalog_->FindVolume(volume);
-    if (!record.is_open() && record.unidentified_ranges().empty()) volumes.push_back(volume);
+    if (record.is_open() || !record.unidentified_ranges().empty()) continue;
+    if (device_->MayRemove(volume)) {
+      volumes.push_back(volume);
+      continue;
+    }
+    needs_reclamation_ = true;
+    // The volume waits for the upload of those that have taken its copies.
+    if (record.repack_reason() != pb::REPACK_NONE && catalog_->GetSummary().bytes_to_repack() == 0)
+      SealIdleVolumes(/*seals_all=*/true);
   }
   // The catalog must not name a removed volume after a crash.
   FIRN_CO_RETURN_IF_ERROR(co_await catalog_->Sync());

@@ -15,15 +15,19 @@ namespace firn {
 // A volume that this start of the node has created, and that may take further copies.
 struct OpenVolume {
   VolumeId id = 0;
-  uint64_t size = 0;        // Includes the space assigned to copies that are still being written.
-  bool is_damaged = false;  // A read-back has failed.
+  uint64_t size = 0;                            // Includes the space assigned to copies that are still being written.
+  bool is_damaged = false;                      // A read-back has failed.
+  std::optional<TimePoint> first_release_time;  // With a copy.
 };
 
 // One archive node's volumes and their catalog. It knows nothing of drives.
 class VolumeStore {
  public:
+  // With a `seal_delay`, the device has a back end: an open volume is closed that long after its first copy, and the
+  // recovery goes on in the background if it takes long.
   static Task<Result<std::unique_ptr<VolumeStore>>> Open(std::unique_ptr<Catalog> catalog,
-                                                         std::unique_ptr<VolumeDevice> device, NodeId node);
+                                                         std::unique_ptr<VolumeDevice> device, NodeId node,
+                                                         std::optional<Duration> seal_delay);
   VolumeStore(std::unique_ptr<VolumeDevice> device, NodeId node, std::unique_ptr<Catalog> catalog);
 
   NodeId GetNode() const { return node_; }
@@ -86,6 +90,9 @@ class VolumeStore {
   void ApplyVolumeSize(CatalogEntry& copy, const Result<uint64_t>& size);
   pb::CopyResult DescribeCopy(const pb::ArchiveObject& object, const VolumeErrors& errors) const;
   void CloseVolume(VolumeId volume);
+  bool IsDueForSealing(const OpenVolume& volume) const;
+  void SealIdleVolumes(bool seals_all);
+  Task<> RunSealing();
   void ScheduleReclamation();
   Task<> RunReclamation();
   Task<Status> CloseReleasedVolumes();
@@ -97,6 +104,7 @@ class VolumeStore {
   VolumeRecovery recovery_{*catalog_, *device_};
   std::map<VolumeId, std::shared_ptr<OpenVolume>> idle_volumes_;
   std::vector<std::shared_ptr<OpenVolume>> closing_volumes_;  // No longer appendable, and not closed yet.
+  std::optional<Duration> seal_delay_;
   VolumeId next_volume_ = 0;
   WriteHealth write_health_;
   Function<void(const CatalogEntry&)> bad_copy_handler_;

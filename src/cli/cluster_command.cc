@@ -136,6 +136,9 @@ Status AddAndStartNode(LocalCluster& cluster, const ClusterArguments& arguments)
   for (size_t index = 0; nodes[0].name.empty() || (*cluster_operator)->IsNameUsed(nodes[0].name); ++index) {
     nodes[0].name = fmt::format("{}-{}", GetRoleName(nodes[0].role), index);
   }
+  for (const NodeConfig& other : (*cluster_operator)->GetConfig().nodes) {
+    if (other.role == kArchiveRole && nodes[0].role == kArchiveRole) nodes[0].archive = other.archive;
+  }
   const Result<PortReservation> ports = ReservePorts(nodes);
   FIRN_RETURN_IF_ERROR(ports);
   FIRN_RETURN_IF_ERROR((*cluster_operator)->AddNode(nodes[0]));

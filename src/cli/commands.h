@@ -21,6 +21,7 @@ void AddQuotaCommand(CLI::App& app, ExitStatus& exit_status);
 void AddStatusCommand(CLI::App& app, ExitStatus& exit_status);
 void AddFsckCommand(CLI::App& app, ExitStatus& exit_status);
 void AddVolumeCommand(CLI::App& app, ExitStatus& exit_status);
+void AddBackendCommand(CLI::App& app, ExitStatus& exit_status);
 void AddNodeCommand(CLI::App& app, ExitStatus& exit_status);
 void AddUpgradeCommand(CLI::App& app, ExitStatus& exit_status);
 void AddShardCommand(CLI::App& app, ExitStatus& exit_status);

@@ -2,7 +2,7 @@
 #include <algorithm>
 #include <array>
 
-#include "archive/archive_server.h"
+#include "backend/configured_backend.h"
 #include "cli/commands.h"
 #include "cli/config_options.h"
 #include "cli/monitoring_options.h"
@@ -24,7 +24,7 @@ struct ServerCommand {
 constexpr auto kServerCommands = std::to_array<ServerCommand>({
     {kMetaRole, StartMetaServer, "Run a metadata server"},
     {kDataRole, StartDataServer, "Run a data node"},
-    {kArchiveRole, StartArchiveServer, "Run an archive node (to archive files, see `firn hsm archive`)"},
+    {kArchiveRole, StartConfiguredArchiveServer, "Run an archive node (to archive files, see `firn hsm archive`)"},
     {kMoverRole, StartMover, "Run a mover"},
 });
 

@@ -249,9 +249,17 @@ void PrintTotals(const Json& status) {
     rows.push_back({"Slow client", name.get<std::string>() + " answers late, and gets no leases"});
   }
   if (const Json& limits = archive["limits"]; !limits.is_null()) {
-    rows.push_back({"Drives", fmt::format("{} of {} busy; {} a mount, {}/s each", busy_count, archive["drives"].size(),
-                                          FormatDuration(Duration(limits["mount_latency_ns"].get<int64_t>())),
-                                          FormatBytes(limits["bandwidth"]))});
+    if (limits["bandwidth"] == 0) {
+      rows.push_back(
+          {"Spool", fmt::format("{} to store, {} cached, {} recalls pending", FormatBytes(archive["spooled_bytes"]),
+                                FormatBytes(archive["cached_bytes"]), archive["pending_recalls"].dump())});
+    }
+    rows.push_back(
+        {"Drives", limits["bandwidth"] == 0
+                       ? fmt::format("{} of {} busy", busy_count, archive["drives"].size())
+                       : fmt::format("{} of {} busy; {} a mount, {}/s each", busy_count, archive["drives"].size(),
+                                     FormatDuration(Duration(limits["mount_latency_ns"].get<int64_t>())),
+                                     FormatBytes(limits["bandwidth"]))});
   }
   if (fast_tier["pinned_bytes"] != 0) {
     std::vector<std::string> shares;

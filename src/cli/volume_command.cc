@@ -24,6 +24,7 @@ const char* GetStateName(const pb::VolumeInfo& volume) {
   if (volume.record().repack_reason() == pb::REPACK_RETIRED) return "retiring";
   if (volume.record().repack_reason() == pb::REPACK_SPARSE) return "repacking";
   if (IsImportedVolume(volume.id())) return "imported";
+  if (volume.record().has_stored()) return "stored";
   return volume.record().is_open() ? "open" : "closed";
 }
 

@@ -5,6 +5,7 @@
 #include <bit>
 #include <charconv>
 #include <limits>
+#include <regex>
 #include <set>
 #include <sstream>
 
@@ -24,6 +25,7 @@ constexpr size_t kMaxQuotedLineLength = 200;
 constexpr uint32_t kConfigVersion = 1;
 constexpr std::string_view kVersionKey = "format_version";
 constexpr std::string_view kNodesKey = "nodes";
+constexpr std::string_view kArchiveKey = "archive";
 constexpr uint32_t kMaxShardCount = (1 << (64 - kFidSequenceBits)) - 1;
 constexpr size_t kMaxIdentifierLength = 64;  // Of an X.509 name attribute.
 
@@ -33,6 +35,11 @@ constexpr auto kRoleNames = std::to_array<RoleName>({{kMetaRole, "meta"},
                                                      {kArchiveRole, "archive"},
                                                      {kMoverRole, "mover"},
                                                      {kClientRole, "client"}});
+
+using BackendKind = ArchiveBackendConfig::Kind;
+using BackendName = std::pair<BackendKind, std::string_view>;
+constexpr auto kBackendNames = std::to_array<BackendName>(
+    {{BackendKind::kSimulated, "simulated"}, {BackendKind::kCommand, "command"}, {BackendKind::kS3, "s3"}});
 
 // The keys of the file. A new ClusterConfig field needs one line here. A uint64_t is a size in bytes.
 void VisitFields(auto& config, auto visit) {
@@ -89,6 +96,26 @@ void VisitOptionalNodeFields(auto& node, auto visit) {
   visit("is_removed", node.is_removed);
 }
 
+// The keys of a node's [nodes.archive].
+void VisitBackendFields(auto& backend, auto visit) {
+  visit("backend", backend.kind);
+  visit("command", backend.command);
+  visit("endpoint", backend.endpoint);
+  visit("region", backend.region);
+  visit("bucket", backend.bucket);
+  visit("credentials_file", backend.credentials_file);
+  visit("storage_class", backend.storage_class);
+  visit("recall_tier", backend.recall_tier);
+  visit("part_size", backend.part_size);
+  visit("verify_by_download", backend.verify_by_download);
+  visit("seal_delay", backend.seal_delay);
+  visit("recall_latency", backend.recall_latency);
+  visit("cache_duration", backend.cache_duration);
+  visit("transfer_timeout", backend.transfer_timeout);
+  visit("min_volume_age", backend.min_volume_age);
+  visit("scrub_interval", backend.scrub_interval);
+}
+
 Status MakeError(std::string message) { return {pb::INVALID_ARGUMENT, std::move(message)}; }
 
 std::string FormatNode(const toml::node& node) {
@@ -103,6 +130,9 @@ std::string FormatValue(uint32_t value) { return fmt::to_string(value); }
 std::string FormatValue(uint64_t value) { return FormatValue(FormatSize(value)); }
 std::string FormatValue(Duration value) { return FormatValue(FormatDuration(value)); }
 std::string FormatValue(Role value) { return FormatValue(std::string(GetRoleName(value))); }
+std::string FormatValue(BackendKind value) {
+  return FormatValue(std::string(std::ranges::find(kBackendNames, value, &BackendName::first)->second));
+}
 
 std::string FormatLine(std::string_view key, const auto& value) {
   return fmt::format("{} = {}\n", key, FormatValue(value));
@@ -141,11 +171,26 @@ Status ReadValue(const toml::node& node, Role& field) {
   return role ? Status() : MakeError("expected meta, data, archive or mover");
 }
 
+Status ReadValue(const toml::node& node, BackendKind& field) {
+  for (const auto& [kind, name] : kBackendNames) {
+    field = kind;
+    if (boost::iequals(GetText(node), name)) return {};
+  }
+  return MakeError("expected simulated, command or s3");
+}
+
 // A key of the cluster inside a node's table, where TOML puts any line that is appended to the file.
 struct MisplacedField {};
 
 Status ReadValue(const toml::node& /*node*/, MisplacedField /*field*/) {
   return MakeError("this key of the cluster must come before the first [[nodes]]");
+}
+
+// A table that the caller reads afterwards.
+struct NestedTable {};
+
+Status ReadValue(const toml::node& node, NestedTable /*field*/) {
+  return node.is_table() ? Status() : MakeError("expected a table");
 }
 
 // `visit_fields` passes each known key and its field to its argument.
@@ -166,15 +211,34 @@ Status ReadTable(const toml::table& table, auto visit_fields) {
   return {};
 }
 
+void VisitMisplacedFields(auto visit) {
+  const ClusterConfig cluster;
+  const MisplacedField misplaced;
+  VisitFields(cluster, [&](std::string_view name, const auto& /*field*/) { visit(name, misplaced); });
+}
+
 Result<NodeConfig> ReadNode(const toml::table& table) {
   NodeConfig node;
   FIRN_RETURN_IF_ERROR(ReadTable(table, [&](auto visit) {
     VisitNodeFields(node, visit);
     VisitOptionalNodeFields(node, visit);
-    const ClusterConfig cluster;
-    const MisplacedField misplaced;
-    VisitFields(cluster, [&](std::string_view name, const auto& /*field*/) { visit(name, misplaced); });
+    const NestedTable archive;
+    visit(kArchiveKey, archive);
+    VisitMisplacedFields(visit);
   }));
+  if (const toml::table* archive = table[kArchiveKey].as_table()) {
+    // The error for an unknown key would quote the value.
+    for (const auto& [key, value] : *archive) {
+      if (!std::regex_search(std::string(key.str()), std::regex("secret|access_key|token|password", std::regex::icase)))
+        continue;
+      return MakeError(fmt::format("line {}: nodes.archive.{}: every client reads this file; use credentials_file",
+                                   key.source().begin.line, key.str()));
+    }
+    FIRN_RETURN_IF_ERROR(ReadTable(*archive, [&](auto visit) {
+      VisitBackendFields(node.archive, visit);
+      VisitMisplacedFields(visit);
+    }));
+  }
   std::string_view missing_key;
   VisitNodeFields(node, [&](std::string_view key, auto& /*field*/) {
     if (!table.contains(key)) missing_key = key;
@@ -226,6 +290,42 @@ Status RequireIdentifier(std::string_view key, const std::string& value) {
   return Require(is_valid, key, value, "must be 1 to 64 letters, digits, '-', '_' or '.', and not start with '.'");
 }
 
+Status ValidateS3Settings(const ArchiveBackendConfig& backend) {
+  // The value is not quoted, because it may contain a password.
+  if (!std::regex_match(backend.endpoint, std::regex(R"(https?://[\w.:\[\]-]{1,300}/?)", std::regex::icase))) {
+    return MakeError(
+        "nodes.archive.endpoint: expected http://HOST[:PORT] or https://HOST[:PORT], without a user or a path");
+  }
+  FIRN_RETURN_IF_ERROR(Require(backend.credentials_file.starts_with('/'), "nodes.archive.credentials_file",
+                               backend.credentials_file, "expected an absolute path"));
+  FIRN_RETURN_IF_ERROR(RequireIdentifier("nodes.archive.region", backend.region));
+  if (!backend.bucket.empty()) FIRN_RETURN_IF_ERROR(RequireIdentifier("nodes.archive.bucket", backend.bucket));
+  if (!backend.storage_class.empty())
+    FIRN_RETURN_IF_ERROR(RequireIdentifier("nodes.archive.storage_class", backend.storage_class));
+  const std::string& tier = backend.recall_tier;
+  FIRN_RETURN_IF_ERROR(Require(tier == "Expedited" || tier == "Standard" || tier == "Bulk", "nodes.archive.recall_tier",
+                               tier, "expected Expedited, Standard or Bulk"));
+  return RequireRange("nodes.archive.part_size", backend.part_size, 5 * kMiB, 2 * kGiB);
+}
+
+Status ValidateBackend(const NodeConfig& node) {
+  const ArchiveBackendConfig& backend = node.archive;
+  FIRN_RETURN_IF_ERROR(Require(backend.kind == BackendKind::kSimulated || node.role == kArchiveRole,
+                               "nodes.archive.backend", backend.kind, "only an archive node has a back end"));
+  if (backend.kind == BackendKind::kCommand) {
+    FIRN_RETURN_IF_ERROR(Require(backend.command.starts_with('/'), "nodes.archive.command", backend.command,
+                                 "expected an absolute path"));
+  } else {
+    FIRN_RETURN_IF_ERROR(
+        Require(backend.command.empty(), "nodes.archive.command", backend.command, "needs backend = \"command\""));
+  }
+  if (backend.kind == BackendKind::kS3) FIRN_RETURN_IF_ERROR(ValidateS3Settings(backend));
+  if (backend.kind != BackendKind::kS3 && !(backend.endpoint.empty() && backend.credentials_file.empty())) {
+    return MakeError("nodes.archive.endpoint and credentials_file need backend = \"s3\"");
+  }
+  return RequireRange("nodes.archive.transfer_timeout", backend.transfer_timeout, 1s, 24 * 24h);
+}
+
 Status ValidateNodes(const std::vector<NodeConfig>& nodes) {
   std::set<NodeId> ids;
   std::set<std::string> names;
@@ -248,6 +348,7 @@ Status ValidateNode(const NodeConfig& node) {
   const bool is_node_role = node.role != kClientRole && ParseRole(GetRoleName(node.role));
   FIRN_RETURN_IF_ERROR(Require(is_node_role, "nodes.role", node.role, "clients are not listed"));
   if (!node.domain.empty()) FIRN_RETURN_IF_ERROR(RequireIdentifier("nodes.domain", node.domain));
+  FIRN_RETURN_IF_ERROR(ValidateBackend(node));
   const Result<HostAndPort> address = ParseAddress(node.address);
   return Require(address.ok(), "nodes.address", node.address, address.status().message());
 }
@@ -323,7 +424,15 @@ std::string FormatNodeTable(const NodeConfig& node) {
   VisitOptionalNodeFields(node, [&]<typename T>(std::string_view key, const T& value) {
     if (value != T()) append(key, value);
   });
-  return text;
+  std::set<std::string> default_lines;
+  const ArchiveBackendConfig default_backend;
+  VisitBackendFields(default_backend,
+                     [&](std::string_view key, const auto& value) { default_lines.insert(FormatLine(key, value)); });
+  std::string backend_text;
+  VisitBackendFields(node.archive, [&](std::string_view key, const auto& value) {
+    if (const std::string line = FormatLine(key, value); !default_lines.contains(line)) backend_text += line;
+  });
+  return backend_text.empty() ? text : fmt::format("{}[{}.{}]\n{}", text, kNodesKey, kArchiveKey, backend_text);
 }
 
 Status CheckNodeTablesAreEditable(std::string_view text, std::string_view source_name) {

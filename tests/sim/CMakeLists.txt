@@ -3,6 +3,7 @@ add_executable(firn_sim ${cluster_sources})
 target_link_libraries(firn_sim firn_sim_runtime firn_meta firn_mover firn_client firn_backup CLI11::CLI11)
 
 add_test(NAME sim_seeds COMMAND firn_sim --seed 1 --count 300 --jobs 8)
+add_test(NAME sim_backend_seeds COMMAND firn_sim --backend --seed 1 --count 80 --jobs 8)
 
 # Separate executions have different addresses, and so different iteration orders of hash containers.
 add_test(NAME sim_determinism COMMAND sh -ec [[

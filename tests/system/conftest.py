@@ -11,6 +11,7 @@ from pathlib import Path
 
 import pytest
 
+from support.backends import attach_backend
 from support.cluster import Cluster
 from support.disk_faults import DiskFaults
 from support.durations import get_own_cpu_seconds, get_test_name, sort_longest_first
@@ -104,10 +105,14 @@ def manage_cluster(request, options):
     cluster = Cluster(binary_directory, scratch_directory, DEFAULT_OPTIONS | size_options | options)
     failure_count = request.session.testsfailed
     LIVE_CLUSTERS.append(cluster)
+    backends = contextlib.ExitStack()
     try:
+        if kind := request.config.getoption("archive_backend"):
+            backends.enter_context(attach_backend(cluster, kind))
         yield cluster
     finally:
         problems = cluster.destroy()
+        backends.close()
         LIVE_CLUSTERS.remove(cluster)
         CLUSTER_CPU_SECONDS.append(sum(cluster.cpu_seconds_by_pid.values()))
         logs = format_logs(cluster)

@@ -9,12 +9,11 @@ namespace firn {
 namespace {
 
 constexpr uint64_t kMaxMergedGap = 16 * kKiB;
-constexpr const char* kRootDirectory = "volumes";
 // The marker is an empty directory, which takes one call to create atomically and one to check.
 constexpr std::string_view kMarkerPrefix = "owner-";
 
 std::string GetMarkerPath(const VolumeDirectoryOwner& owner) {
-  return fmt::format("{}/{}{}", kRootDirectory, kMarkerPrefix, owner.name);
+  return fmt::format("{}/{}{}", VolumeFiles::kRootDirectory, kMarkerPrefix, owner.name);
 }
 
 uint64_t GetEnd(const DriveHandle::Range& range) { return range.offset + range.length; }

@@ -21,6 +21,8 @@ struct VolumeDirectoryOwner {
 // contracts are those of DriveHandle and VolumeDevice.
 class VolumeFiles final : public NumberedFiles {
  public:
+  static constexpr const char* kRootDirectory = "volumes";
+
   VolumeFiles(Disk& disk, VolumeDirectoryOwner owner);
 
   std::string GetPath(uint64_t volume) const override;

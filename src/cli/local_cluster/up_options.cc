@@ -1,6 +1,7 @@
 #include "cli/local_cluster/up_options.h"
 
 #include <array>
+#include <filesystem>
 #include <thread>
 
 #include "cli/arguments.h"
@@ -49,6 +50,10 @@ Status ValidateWithoutAddresses(ClusterConfig config) {
   return ValidateConfig(config);
 }
 
+std::string MakeAbsolute(const std::string& path) {
+  return path.empty() ? path : std::filesystem::absolute(path).lexically_normal().native();
+}
+
 // All servers and mounts share this machine's cores. A thread with several shards sleeps less and batches more.
 uint32_t GetDefaultMetaThreadCount() { return std::max(std::thread::hardware_concurrency() / kCoresPerMetaThread, 1U); }
 
@@ -87,6 +92,33 @@ void UpOptions::AddCount(CLI::App& command, const std::string& name, uint32_t Cl
       ->default_str(std::to_string(default_count));
 }
 
+void UpOptions::AddBackendOptions(CLI::App& command) {
+  const auto add_option = [&](const char* name, const char* type_name, const char* description, auto apply) {
+    const auto store = [this, apply](const std::string& text) {
+      backend_changes_.emplace_back([apply, text](ArchiveBackendConfig& backend) { apply(backend, text); });
+    };
+    return command.add_option_function<std::string>(name, store, description)->type_name(type_name);
+  };
+  add_option("--archive-command", "PATH", "The archive nodes keep their sealed volumes through this program",
+             [](ArchiveBackendConfig& backend, const std::string& path) {
+               backend.kind = ArchiveBackendConfig::Kind::kCommand;
+               backend.command = MakeAbsolute(path);
+             });
+  add_option("--archive-s3-endpoint", "URL", "Each archive node keeps its sealed volumes in the bucket with its name",
+             [](ArchiveBackendConfig& backend, const std::string& url) {
+               backend.kind = ArchiveBackendConfig::Kind::kS3;
+               backend.endpoint = url;
+             })
+      ->excludes("--archive-command");
+  add_option(
+      "--archive-s3-credentials", "FILE", "For --archive-s3-endpoint, in the format of ~/.aws/credentials",
+      [](ArchiveBackendConfig& backend, const std::string& path) { backend.credentials_file = MakeAbsolute(path); });
+  add_option("--archive-seal-delay", "DURATION", "Time for which a volume stays open in the spool of a back end",
+             [](ArchiveBackendConfig& backend, const std::string& text) { backend.seal_delay = *ParseDuration(text); })
+      ->check([](const std::string& text) { return ParseDuration(text).status().message(); })
+      ->default_str(FormatDuration(ArchiveBackendConfig().seal_delay));
+}
+
 void UpOptions::AddTo(CLI::App& command) {
   command.add_option("--mounts", mount_count_, "Mounts, at DIR/mnt/0 and following")
       ->transform(RemoveLeadingZeros)
@@ -113,6 +145,7 @@ void UpOptions::AddTo(CLI::App& command) {
               "Time to seek over a whole volume");
   AddQuantity(command, "--archive-bandwidth", &ClusterConfig::archive_bandwidth, "Bytes per second of each drive");
   AddQuantity(command, "--archive-volume-size", &ClusterConfig::archive_volume_size, "Size at which a volume is full");
+  AddBackendOptions(command);
   AddQuantity(command, "--repack-delay", &ClusterConfig::repack_delay,
               "Time without a purge before a sparse volume is repacked; 0s repacks only on request");
   AddQuantity(command, "--store-memory-limit", &ClusterConfig::store_memory_limit,
@@ -193,6 +226,10 @@ Result<ClusterConfig> UpOptions::BuildConfig(const ClusterConfig& current) const
                               .name = fmt::format("{}-{}", GetRoleName(option.role), index),
                               .role = option.role});
     }
+  }
+  for (NodeConfig& node : config.nodes) {
+    if (node.role != kArchiveRole) continue;
+    for (const auto& apply_change : backend_changes_) apply_change(node.archive);
   }
   FIRN_RETURN_IF_ERROR(ValidateWithoutAddresses(config));
   return config;

@@ -33,10 +33,13 @@ class UpOptions {
   void AddCount(CLI::App& command, const std::string& name, uint32_t ClusterConfig::* field,
                 const std::string& description);
 
+  void AddBackendOptions(CLI::App& command);
+
   std::optional<uint32_t> mount_count_;
   std::optional<uint32_t> meta_replica_count_;
   std::map<Role, std::optional<uint32_t>> node_counts_;
   std::vector<std::function<void(ClusterConfig&)>> changes_;
+  std::vector<std::function<void(ArchiveBackendConfig&)>> backend_changes_;  // For each archive node.
 };
 
 inline constexpr uint32_t kDefaultMountCount = 2;

@@ -142,13 +142,21 @@ std::optional<Fid> ActionIndex::FindOldestAction(bool has_blocked_reader) const 
 }
 
 void ActionIndex::ListDemands(TimePoint now, size_t limit, pb::DemandReport& report) const {
+  ListOnlineDemands(now, limit, limit, [](NodeId, uint64_t) { return true; }, report);
+}
+
+void ActionIndex::ListOnlineDemands(TimePoint now, size_t limit, size_t search_limit,
+                                    FunctionRef<bool(NodeId, uint64_t)> is_online, pb::DemandReport& report) const {
+  const auto is_volume_online = [&](const auto& volume) { return is_online(volume.first, volume.second); };
   auto iterator = demands_by_age_.begin();
   while (iterator != demands_by_age_.end()) {
     const Priority priority = std::get<0>(*iterator);
     const uint32_t uid = std::get<1>(*iterator);
     const auto end = demands_by_age_.lower_bound({priority, uid, std::get<2>(*iterator), TimePoint::max(), {}});
-    for (size_t count = 0; count < limit && iterator != end; ++count, ++iterator) {
+    for (size_t count = 0, index = 0; count < limit && index < search_limit && iterator != end; ++index, ++iterator) {
       const Volumes& volumes = std::get<4>(*iterator);
+      if (!volumes.empty() && std::ranges::none_of(volumes, is_volume_online)) continue;
+      ++count;
       pb::Demand& demand = *report.add_demands();
       demand.set_uid(uid);
       demand.set_has_blocked_reader(priority == Priority::kBlockedReader);
@@ -157,6 +165,7 @@ void ActionIndex::ListDemands(TimePoint now, size_t limit, pb::DemandReport& rep
       demand.set_max_action_size(totals.max_action_size);
       demand.set_age_ms(ToMilliseconds(now - std::get<3>(*iterator)));
       for (const auto& [node, id] : volumes) {
+        if (!is_online(node, id)) continue;
         pb::Volume& volume = *demand.add_volumes();
         volume.set_node(node);
         volume.set_id(id);

@@ -11,6 +11,7 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/inlined_vector.h>
 
+#include "common/function.h"
 #include "meta/hsm/records.h"
 #include "proto/tiering.pb.h"
 
@@ -47,6 +48,10 @@ class ActionIndex {
   // The oldest `limit` demands of each user, priority and set of archive nodes. So those that wait for one node hide no
   // others.
   void ListDemands(TimePoint now, size_t limit, pb::DemandReport& report) const;
+  // The same for the demands with a volume that is online, and with only such volumes. It looks at no more than
+  // `search_limit` demands of each user, priority and set of nodes.
+  void ListOnlineDemands(TimePoint now, size_t limit, size_t search_limit,
+                         FunctionRef<bool(NodeId, uint64_t /*volume*/)> is_online, pb::DemandReport& report) const;
   // Increases whenever a demand changes.
   uint64_t GetDemandVersion() const { return demand_version_; }
 

@@ -197,19 +197,27 @@ Task<> ClaimService::RunTimers() {
 
 Task<> ClaimService::ReportDemand() {
   const size_t limit = std::max<size_t>(kMinReportedDemandCount, 2 * context_.GetConfig().archive_drive_count);
+  const auto get_version = [this] { return index_.GetDemandVersion() + recalls_.GetVersion(); };
   uint64_t reported_version = 0;
   TimePoint next_report_time = kNoDeadline;
   while (true) {
-    while (index_.GetDemandVersion() == reported_version && GetNow() < next_report_time) {
+    while (get_version() == reported_version && GetNow() < next_report_time) {
       co_await index_changed_.Wait(next_report_time);
     }
-    reported_version = index_.GetDemandVersion();
+    reported_version = get_version();
     pb::DemandReport report;
     report.set_shard(context_.GetState().shard());
     index_.ListDemands(GetNow(), limit, report);
     // A report that fails is repeated if it has demands, and otherwise the scheduler's copy expires.
     next_report_time = report.demands().empty() ? kNoDeadline : GetNow() + kMaxReportInterval;
-    std::ignore = co_await context_.GetRouter().Call(kSchedulerShard, methods::kReportDemand, report,
+    pb::DemandReport online_report;
+    if (recalls_.IsEnabled()) {
+      online_report.set_shard(report.shard());
+      const auto is_online = [this](NodeId node, uint64_t volume) { return recalls_.IsOnline(node, volume); };
+      index_.ListOnlineDemands(GetNow(), limit, RecallTracker::kMaxDemandCount, is_online, online_report);
+    }
+    std::ignore = co_await context_.GetRouter().Call(kSchedulerShard, methods::kReportDemand,
+                                                     recalls_.IsEnabled() ? online_report : report,
                                                      GetNow() + kMaxReportInterval);
     co_await FailUnreadableRestores(report);
     co_await Sleep(kMinReportInterval);

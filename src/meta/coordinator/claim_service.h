@@ -3,6 +3,7 @@
 #include "io/task_scope.h"
 #include "meta/coordinator/action_index.h"
 #include "meta/coordinator/action_waiters.h"
+#include "meta/coordinator/recall_tracker.h"
 #include "meta/leader_context.h"
 
 namespace firn::meta::hsm {
@@ -25,6 +26,7 @@ class ClaimService {
 
   ActionIndex& index() { return index_; }
   ActionWaiters& waiters() { return waiters_; }
+  RecallTracker& GetRecalls() { return recalls_; }
 
  private:
   Task<Result<pb::ClaimResponse>> ExecuteClaim(NodeId mover, pb::ClaimCommand taken);
@@ -37,6 +39,7 @@ class ClaimService {
   ActionIndex index_;
   ActionWaiters waiters_;
   Notifier index_changed_;
+  RecallTracker recalls_{context_, index_, index_changed_};
   bool is_large_swap_running_ = false;
   Notifier large_swap_ended_;
   TaskScope tasks_;

@@ -109,7 +109,7 @@ class ShardCoordinator final : public Coordinator {
   std::unique_ptr<ArchiveClient> archive_;
   ClaimService claims_;
   ObjectService objects_;
-  RestoreSuspender suspender_{claims_.index(), objects_};
+  RestoreSuspender suspender_{claims_.index(), objects_, claims_.GetRecalls()};
   Purger purger_;
   std::optional<SchedulerService> scheduler_;
 };

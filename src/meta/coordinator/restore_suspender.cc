@@ -13,8 +13,9 @@ constexpr Duration kPageInterval = 100us;
 }  // namespace
 
 Task<> RestoreSuspender::RunRound(bool is_space_short) {
-  if (!std::ranges::includes(objects_.GetSilentNodes(), awaited_nodes_)) {
+  if (!std::ranges::includes(objects_.GetSilentNodes(), awaited_nodes_) || recalls_.IsSuspendedDemandOnline()) {
     awaited_nodes_.clear();
+    recalls_.ClearSuspendedDemands();
     while (index_.ResumeRestores(GetNow(), kRestoresPerPage) == kRestoresPerPage) co_await Sleep(kPageInterval);
   }
   if (is_space_short) SuspendRestores();
@@ -31,6 +32,10 @@ void RestoreSuspender::SuspendRestores() {
       for (const pb::Volume& volume : demand.volumes()) awaited_nodes_.insert(volume.node());
     } else if (std::chrono::milliseconds(demand.age_ms()) >= kMinDemandAge) {
       for (const pb::Volume& volume : demand.volumes()) objects_.StartProbe(volume.node());
+      if (!demand.volumes().empty() && !recalls_.IsOnline(demand) && std::cmp_less(restores.size(), kRestoresPerPage) &&
+          recalls_.AddSuspendedDemand(demand)) {
+        index_.ListRestores(demand, kRestoresPerPage, restores);
+      }
     }
   }
   for (const pb::ActionReference& restore : restores) index_.SuspendRestore(restore.fid());

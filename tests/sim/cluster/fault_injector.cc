@@ -54,6 +54,10 @@ void FaultInjector::Start() {
                                  &Self::DegradeNetwork, &Self::DegradeDisk, &Self::CorruptDisk, &Self::StallMethods,
                                  &Self::StallMethods, &Self::StallCompletions});
   }
+  if (profile == FaultProfile::kUnlimited && context_.scenario.has_backend) {
+    enabled_faults_ = {&Self::DegradeBackends, &Self::DegradeBackends};
+    faults.push_back(&Self::DamageBackend);
+  }
   enabled_faults_.push_back(random_.Choose(faults));
   std::ranges::copy_if(faults, std::back_inserter(enabled_faults_), [this](Fault) { return random_.Draw(0.5); });
   // With membership changes, a group may have fewer voters.
@@ -469,6 +473,48 @@ Task<> FaultInjector::FreezeArchive() {
     if ((server->GetRole() & roles) != 0) pauses.Spawn(KeepPaused(*server, context_.scenario.duration));
   }
   co_await pauses.WaitUntilAtMost(0);
+}
+
+// None of these changes a stored object, so they may strike all nodes at once.
+Task<> FaultInjector::DegradeBackends() {
+  std::vector<NodeId> nodes = ListAllNodes(context_.scenario.config, kArchiveRole);
+  if (random_.Draw(0.5)) nodes = {random_.Choose(nodes)};
+  BackendConditions conditions = context_.scenario.backend;
+  const std::vector<std::pair<std::string_view, std::function<void()>>> faults = {
+      {"outage", [&] { conditions.is_down = true; }},
+      {"bare mount point", [&] { conditions.looks_empty = true; }},
+      {"errors", [&] { conditions.error_probability = 0.3; }},
+      {"short transfers", [&] { conditions.short_transfer_probability = 0.5; }},
+      {"corrupt transfers", [&] { conditions.corrupt_transfer_probability = 0.5; }},
+      {"false absences", [&] { conditions.false_absence_probability = 0.3; }},
+      {"downloads of zeros", [&] { conditions.returns_zeros = true; }},
+      {"slow calls", [&] { conditions.latency = conditions.recall_latency = 3s; }}};
+  const auto& [name, apply] = random_.Choose(faults);
+  apply();
+  for (const NodeId node : nodes) {
+    LogFault(fmt::format("back end: {}", name), world_.GetNode(node));
+    world_.GetNode(node).GetObjectStore().GetConditions() = conditions;
+  }
+  const absl::Cleanup undo = [&] {
+    for (const NodeId node : nodes) world_.GetNode(node).GetObjectStore().GetConditions() = context_.scenario.backend;
+  };
+  co_await Sleep(DrawDuration());
+}
+
+Task<> FaultInjector::DamageBackend() {
+  Process* server = ChooseServerToDamage();
+  if (server == nullptr || server->GetObjectStore().GetObjects().empty()) co_return;
+  std::map<std::string, std::string>& objects = server->GetObjectStore().GetObjects();
+  auto& [name, content] = random_.Choose(objects);
+  if (content.empty() || !(name.ends_with(".volume") || name.ends_with(".index"))) co_return;
+  has_corrupted_archive_ = true;
+  const uint64_t offset = random_.GetBelow(content.size());
+  const uint64_t kind = random_.GetBelow(3);
+  LogFault(fmt::format("{} at offset {} of {}", std::array{"flipped bit", "truncation", "loss"}[kind], offset, name),
+           *server);
+  if (kind == 0) content[offset] ^= 1;
+  if (kind == 1) content.resize(offset);
+  if (kind == 2) objects.erase(std::string(name));
 }
 
 // A lone metadata server is a single point of failure.

@@ -86,6 +86,8 @@ class FaultInjector {
   Task<> KeepClientSlow(const Process& process);
   Duration GetSlowClientDelay(const Message& message);
   Task<> FreezeArchive();
+  Task<> DegradeBackends();
+  Task<> DamageBackend();
 
   bool IsSpared(const Process& server) const;
   Process& ChooseServer();

@@ -29,7 +29,7 @@ void PrintStatistics(const Statistics& statistics) {
 // Runs each seed in a process of its own, so that a violation, an abort or a crash ends only that seed.
 class SeedRunner {
  public:
-  explicit SeedRunner(bool is_contended) : is_contended_(is_contended) {}
+  explicit SeedRunner(SimulationOptions options) : options_(options) {}
 
   // Returns the number of seeds that failed.
   uint64_t Run(uint64_t first_seed, uint64_t seed_count, size_t job_count, uint64_t max_failure_count) {
@@ -59,7 +59,7 @@ class SeedRunner {
     if (pid == 0) {
       dup2(output, STDERR_FILENO);
       alarm(kSeedTimeoutSeconds);
-      const Statistics statistics = RunSimulation(seed, is_contended_);
+      const Statistics statistics = RunSimulation(seed, options_);
       std::exit(write(output, &statistics, sizeof(statistics)) == sizeof(statistics) ? EXIT_SUCCESS : EXIT_FAILURE);
     }
     children_[pid] = {seed, output};
@@ -84,7 +84,7 @@ class SeedRunner {
                output.empty() ? strsignal(WTERMSIG(status)) : output.substr(output.rfind('\n') + 1));
   }
 
-  const bool is_contended_;
+  const SimulationOptions options_;
   std::map<pid_t, Child> children_;
   Statistics total_;
   uint64_t failure_count_ = 0;
@@ -99,24 +99,26 @@ int main(int argument_count, char** arguments) {
   uint64_t seed_count = 1;
   size_t job_count = std::thread::hardware_concurrency();
   uint64_t max_failure_count = 1000;
-  bool is_contended = false;
+  firn::sim::SimulationOptions options;
   std::string log_level;
   command.add_option("--seed", seed, "The first seed")->capture_default_str();
   auto* count_option = command.add_option("--count", seed_count, "Seeds to run, each in a process of its own");
   command.add_option("--jobs", job_count, "Seeds to run at a time")->check(CLI::PositiveNumber)->capture_default_str();
   command.add_option("--max-failures", max_failure_count, "Start no further seed after this many have failed")
       ->capture_default_str();
-  command.add_flag("--contended", is_contended, "No faults, but the most directory moves on the slowest cluster");
+  command.add_flag("--contended", options.is_contended,
+                   "No faults, but the most directory moves on the slowest cluster");
+  command.add_flag("--backend", options.has_backend, "The archive nodes keep their volumes in a faulty back end");
   command.add_option("--log", log_level, "Trace one seed: warn shows faults, info calls, debug inodes, trace messages")
       ->check(CLI::IsMember({"warn", "info", "debug", "trace"}))
       ->excludes(count_option);
   CLI11_PARSE(command, argument_count, arguments);
 
   if (*count_option) {
-    return firn::sim::SeedRunner(is_contended).Run(seed, seed_count, job_count, max_failure_count) == 0 ? EXIT_SUCCESS
-                                                                                                        : EXIT_FAILURE;
+    return firn::sim::SeedRunner(options).Run(seed, seed_count, job_count, max_failure_count) == 0 ? EXIT_SUCCESS
+                                                                                                   : EXIT_FAILURE;
   }
   if (!log_level.empty()) setenv("FIRN_SIM_LOG", log_level.c_str(), /*replace=*/1);
-  firn::sim::PrintStatistics(firn::sim::RunSimulation(seed, is_contended));
+  firn::sim::PrintStatistics(firn::sim::RunSimulation(seed, options));
   return EXIT_SUCCESS;
 }

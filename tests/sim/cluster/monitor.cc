@@ -61,8 +61,12 @@ bool HasCopy(std::string_view volume, const pb::ArchiveObject& object, const std
   return false;
 }
 
-bool HasDurableCopy(SimDisk& disk, const pb::ArchiveObject& object, const std::string& content) {
-  return std::ranges::any_of(disk.TakeImage().files, [&](const auto& file) {
+bool HasDurableCopy(Process& node, const pb::ArchiveObject& object, const std::string& content) {
+  const auto has_copy = [&](const auto& item) {
+    return item.first.ends_with(".volume") && HasCopy(item.second, object, content);
+  };
+  if (std::ranges::any_of(node.GetObjectStore().GetObjects(), has_copy)) return true;
+  return std::ranges::any_of(node.GetDisk().TakeImage().files, [&](const auto& file) {
     const PagedBytes& durable = file.second.GetDurable();
     return HasCopy(durable.Read(0, durable.GetSize()), object, content);
   });
@@ -339,7 +343,7 @@ void Monitor::CheckRelease(const pb::Inode& inode) {
     ReportViolation("file {} was released with the archive copy of other content", FormatFid(fid));
   }
   const size_t copy_count = std::ranges::count_if(ListAllNodes(config_, kArchiveRole), [&](NodeId node) {
-    return HasDurableCopy(world_.GetNode(node).GetDisk(), object, content);
+    return HasDurableCopy(world_.GetNode(node), object, content);
   });
   if (!content.empty() && copy_count < kArchiveCopyCount - (is_archive_damaged_ ? 1 : 0)) {
     ReportViolation("file {} was released with {} durable archive copies", FormatFid(fid), copy_count);

@@ -48,6 +48,7 @@ class Monitor {
   bool IsLive(const ObjectId& object) const {
     return named_objects_.contains(object) && !purged_objects_.contains(object);
   }
+  bool IsArchiveDamaged() const { return is_archive_damaged_; }
   bool WasArchived(Fid fid) const { return archived_files_.contains(fid); }
   bool WasReleased(Fid fid) const { return released_files_.contains(fid); }
   bool WasCancelRequested(Fid fid) const { return cancelled_files_.contains(fid); }

@@ -176,6 +176,22 @@ void MaximizeContention(Random& random, Scenario& scenario) {
   scenario.operation_mix.insert(scenario.operation_mix.end(), 20, OperationKind::kMakeDirectory);
 }
 
+void AddBackend(Random& random, Scenario& scenario) {
+  scenario.has_backend = true;
+  scenario.backend.latency = random.ChooseOneOf<Duration>({1ms, 20ms});
+  scenario.backend.recall_latency = random.ChooseOneOf<Duration>({1ms, 300ms, 3s});
+  if (random.Draw(0.5)) scenario.faultiest_role = kArchiveRole;
+  const ArchiveBackendConfig backend{.kind = ArchiveBackendConfig::Kind::kCommand,
+                                     .seal_delay = random.ChooseOneOf<Duration>({0s, 0s, 1s, 5s}),
+                                     .recall_latency = random.ChooseOneOf<Duration>({1s, 10s}),
+                                     .cache_duration = random.ChooseOneOf<Duration>({0s, 0s, 1min}),
+                                     .scrub_interval = 1min,
+                                     .command = "/simulated"};
+  for (NodeConfig& node : scenario.config.nodes) {
+    if (node.role == kArchiveRole) node.archive = backend;
+  }
+}
+
 ProcessClock DrawClock(const Scenario& scenario, Random& random) {
   if (!scenario.has_clock_skew) return {};
   return {.monotonic_offset = random.GetDuration(-59min, 100h),

@@ -41,6 +41,9 @@ struct Scenario {
   uint32_t max_shard_count = 0;
   Duration mean_repack_interval{};  // Of the operator's requests to repack or retire volumes. 0 for none.
 
+  bool has_backend = false;  // Of all archive nodes.
+  BackendConditions backend;
+
   bool has_quotas = false;  // An administrator changes projects and limits.
 
   size_t client_count = 0;
@@ -65,6 +68,8 @@ Scenario DrawScenario(Random& random);
 // Changes `scenario` to the case in which calls on a healthy cluster are slowest: the most workers move directories on
 // the slowest disks and network, while the operator moves leaders.
 void MaximizeContention(Random& random, Scenario& scenario);
+// Gives the archive nodes of `scenario` a back end.
+void AddBackend(Random& random, Scenario& scenario);
 ProcessClock DrawClock(const Scenario& scenario, Random& random);
 ProcessClock DrawClientClock(const Scenario& scenario, Random& random);
 

@@ -33,31 +33,41 @@ constexpr Duration kBackgroundWorkTimeout = 3min;
 constexpr Duration kScrubDuration = 5min;
 constexpr Duration kRepairTimeout = 15min;
 
-ServiceFactory GetFactory(Role role) {
+ServiceStarter GetStarter(World& world, const Scenario& scenario, Role role) {
+  if (role == kArchiveRole && scenario.has_backend) {
+    return [&world](Environment& environment) {
+      return StartArchiveServerWithBackend(environment,
+                                           world.GetNode(environment.node).GetObjectStore().Connect(*environment.disk));
+    };
+  }
   if (role == kMetaRole) return StartMetaServer;
   if (role == kDataRole) return StartDataServer;
   return role == kArchiveRole ? StartArchiveServer : StartMover;
 }
 
-Scenario DrawAndStartServers(World& world, bool is_contended) {
+Scenario DrawAndStartServers(World& world, SimulationOptions options) {
   Scenario scenario = DrawScenario(world.GetRandom());
-  if (is_contended) MaximizeContention(world.GetRandom(), scenario);
+  if (options.is_contended) MaximizeContention(world.GetRandom(), scenario);
+  if (options.has_backend) AddBackend(world.GetRandom(), scenario);
   spdlog::warn("{}", scenario.ToString());
   world.GetScheduler().SetPreemptionProbability(scenario.preemption_probability);
   world.GetFabric().GetConditions().max_latency = scenario.network.max_latency;
   world.GetFabric().GetQueueConditions() = scenario.queue;
   for (const NodeConfig& node : scenario.config.nodes) {
     const size_t reactor_count = node.role == kMetaRole ? scenario.meta_reactor_count : 1;
-    Process& server = world.AddProcess({node.name, node.role, node.id, reactor_count, scenario.config,
-                                        GetFactory(node.role), DrawClock(scenario, world.GetRandom())});
+    Process& server =
+        world.AddProcess({node.name, node.role, node.id, reactor_count, scenario.config,
+                          GetStarter(world, scenario, node.role), DrawClock(scenario, world.GetRandom())});
     server.GetDisk().GetConditions() = scenario.disk;
+    server.GetObjectStore().GetConditions() = scenario.backend;
   }
   return scenario;
 }
 
 class Simulation {
  public:
-  Simulation(uint64_t seed, bool is_contended) : world_(seed), scenario_(DrawAndStartServers(world_, is_contended)) {}
+  Simulation(uint64_t seed, SimulationOptions options)
+      : world_(seed), scenario_(DrawAndStartServers(world_, options)) {}
 
   Statistics Run() {
     if (scenario_.fault_profile == FaultProfile::kUnlimited) InterruptFirstStart();
@@ -215,6 +225,11 @@ class Simulation {
     for (const pb::NodeReport& node : status.nodes()) {
       if (node.has_error() || node.data().chunk_count() != 0 || node.archive().copy_count() != 0)
         return node.ShortDebugString();
+      // Only the identity stays, and the test objects of starts that a crash has interrupted.
+      for (const auto& [name, content] : world_.GetNode(node.id()).GetObjectStore().GetObjects()) {
+        if (name.ends_with(".volume") || name.ends_with(".index"))
+          return fmt::format("the back end of {} has {}", node.name(), name);
+      }
     }
     for (const pb::ShardReport& shard : status.shards()) {
       pb::ShardCounters counters = shard.status().counters();
@@ -283,6 +298,9 @@ class Simulation {
       }
       return sum;
     };
+    uint64_t download_count = 0;
+    for (const NodeId node : ListAllNodes(config_, kArchiveRole))
+      download_count += world_.GetNode(node).GetObjectStore().GetVolumeDownloadCount();
     const auto is_undelete = [](const Operation& call) { return call.kind == kUndelete && call.applied_at; };
     return {.counts = {world_.GetScheduler().GetEventCount(),
                        static_cast<uint64_t>((world_.GetNow() - kStartTime) / 1s), injector_.GetFaultCount(),
@@ -296,7 +314,8 @@ class Simulation {
                        operator_.GetMapVersion(), sum_shards(&pb::ShardCounters::policy_releases),
                        erasure_checker_.GetRepackedVolumeCount(), sum_calls(is_undelete),
                        sum_calls(
-                           [&](const Operation& call) { return is_undelete(call) && monitor_.WasReleased(call.fid); })},
+                           [&](const Operation& call) { return is_undelete(call) && monitor_.WasReleased(call.fid); }),
+                       download_count},
             .trace_hash = world_.GetScheduler().GetTraceHash()};
   }
 
@@ -305,7 +324,8 @@ class Simulation {
   const ClusterConfig& config_ = scenario_.config;
   History history_;
   Monitor monitor_{world_, config_, scenario_.max_shard_count, history_};
-  ErasureChecker erasure_checker_{world_, config_, [this](const ObjectId& id) { return monitor_.IsLive(id); }};
+  ErasureChecker erasure_checker_{world_, config_, [this](const ObjectId& id) { return monitor_.IsLive(id); },
+                                  [this] { return monitor_.IsArchiveDamaged(); }};
   RunContext context_{world_, scenario_, history_, monitor_};
   Application inspector_{context_, world_.GetMainProcess()};
   Workload workload_{context_};
@@ -318,6 +338,6 @@ class Simulation {
 
 }  // namespace
 
-Statistics RunSimulation(uint64_t seed, bool is_contended) { return Simulation(seed, is_contended).Run(); }
+Statistics RunSimulation(uint64_t seed, SimulationOptions options) { return Simulation(seed, options).Run(); }
 
 }  // namespace firn::sim

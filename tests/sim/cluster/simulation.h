@@ -12,14 +12,18 @@ struct Statistics {
       {"events", "virtual seconds", "faults", "calls", "applied changes", "calls failed by faults",
        "changes applied without an answer", "bytes read", "archives completed", "restores completed",
        "restores cancelled", "compactions requested", "cluster map versions", "releases by policy", "volumes repacked",
-       "undeletes", "undeletes with an archive copy"});
+       "undeletes", "undeletes with an archive copy", "volumes downloaded"});
 
   std::array<uint64_t, kNames.size()> counts{};
   uint64_t trace_hash = 0;
 };
 
-// Runs a whole cluster under the workload and faults of `seed`. A violation ends the process. For
-// `is_contended`, see MaximizeContention.
-Statistics RunSimulation(uint64_t seed, bool is_contended);
+struct SimulationOptions {
+  bool is_contended = false;  // See MaximizeContention.
+  bool has_backend = false;   // See AddBackend.
+};
+
+// Runs a whole cluster under the workload and faults of `seed`. A violation ends the process.
+Statistics RunSimulation(uint64_t seed, SimulationOptions options);
 
 }  // namespace firn::sim

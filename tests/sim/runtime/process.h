@@ -9,6 +9,7 @@
 #include "cluster/service.h"
 #include "io/task_scope.h"
 #include "sim/runtime/scheduler.h"
+#include "sim/runtime/sim_backend.h"
 #include "sim/runtime/sim_disk.h"
 #include "sim/runtime/sim_network.h"
 
@@ -43,6 +44,8 @@ class Process {
   SimLoop& GetLoop(size_t reactor = 0) { return loops_[reactor]; }
   SimNetwork& GetNetwork(size_t reactor = 0) { return networks_[reactor]; }
   SimDisk& GetDisk() { return disk_; }
+  // Empty unless the process is an archive node that connects to it.
+  SimObjectStore& GetObjectStore() { return object_store_; }
   Environment& GetEnvironment() { return environment_; }
 
   bool IsRunning() const { return state_ != nullptr; }
@@ -112,6 +115,7 @@ class Process {
   std::deque<SimLoop> loops_;
   std::deque<SimNetwork> networks_;
   SimDisk disk_;
+  SimObjectStore object_store_{disk_.GetRandomSource()};
   Environment environment_;
   Status start_status_;
   bool are_aborts_allowed_ = false;

@@ -51,6 +51,7 @@ class SimDisk final : public Disk {
   Task<Result<std::unique_ptr<KeyValueStore>>> OpenStore(std::string path, StoreOptions options) override;
   Task<Status> RemoveStore(std::string path) override;
 
+  Random& GetRandomSource() { return random_; }
   DiskConditions& GetConditions() { return conditions_; }
 
   // Inspection and corruption, at any time. The Find methods return null for an absent path.

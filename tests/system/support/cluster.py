@@ -177,6 +177,12 @@ class Cluster:
     def archive_and_release(self, *paths, timeout=200):
         self.run_firn("hsm", "archive", "-r", "--wait", *paths, timeout=timeout)
         self.run_firn("hsm", "release", "-r", *paths, timeout=timeout)
+        if self.options.get("archive_seal_delay") == "0s":
+            self.wait_until_stored()
+
+    def wait_until_stored(self):
+        """Waits until the back end has all volumes, so that a restore needs a recall."""
+        wait_until(lambda: self.get_status()["archive"]["spooled_bytes"] == 0, "an empty spool", 120)
 
     def create_released_file(self, name, size):
         """Returns the content."""

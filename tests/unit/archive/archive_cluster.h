@@ -9,6 +9,7 @@
 #include "archive/archive_server.h"
 #include "archive/copy_descriptor.h"
 #include "cluster/meta_methods.h"
+#include "cluster/placement.h"
 #include "common/checksum.h"
 #include "rpc/server.h"
 #include "unit/storage/storage_test_support.h"
@@ -213,11 +214,20 @@ struct ArchiveCluster {
     }
   }
 
+  sim::Process& AddArchiveNode(NodeId node) {
+    return world.AddNode(config, node, [this](Environment& environment) {
+      if (FindNode(config, environment.node)->archive.kind == ArchiveBackendConfig::Kind::kSimulated)
+        return StartArchiveServer(environment);
+      return StartArchiveServerWithBackend(environment,
+                                           world.GetNode(environment.node).GetObjectStore().Connect(*environment.disk));
+    });
+  }
+
   sim::World world;
   ClusterConfig config;
   sim::Process& meta = world.AddNode(config, 1);
   FakeObjectShard& shard = meta.Own(std::make_unique<FakeObjectShard>(meta.GetNetwork()));
-  std::vector<sim::Process*> nodes = world.AddNodes(config, kArchiveRole, StartArchiveServer);
+  std::vector<sim::Process*> nodes = {&AddArchiveNode(kFirstNode), &AddArchiveNode(kSecondNode)};
   sim::Process& mover = world.AddNode(config, 4);
   ArchiveClient& client = mover.Own(ArchiveClient::Create(mover.GetNetwork(), config));
 };

@@ -86,6 +86,24 @@ TEST(ConfigFileTest, ErrorNamesTheKeyAndValue) {
   EXPECT_THAT(GetErrorWithLine("purge_delay = \u201c7d\u201d"), HasSubstr("typographic quotes"));
 }
 
+TEST(ConfigFileTest, ReadsAndWritesTheBackendOfANode) {
+  const auto parse = [](std::string_view keys) {
+    return ParseConfig(std::string(kText) + "[nodes.archive]\n" + std::string(keys), "file");
+  };
+  const ClusterConfig config =
+      *parse("backend = \"S3\"\nendpoint = \"https://s3.example/\"\ncredentials_file = \"/keys\"\nseal_delay = \"1m\"");
+  const ClusterConfig saved = *ParseConfig(*MarkNodeRemoved(FormatConfig(config), 2), "file");
+  EXPECT_EQ(saved.nodes.at(1).archive.kind, ArchiveBackendConfig::Kind::kS3);
+  EXPECT_EQ(saved.nodes.at(1).archive.seal_delay, 1min);
+  EXPECT_THAT(parse("command = \"/archive.sh\"").status().message(), HasSubstr("needs backend = \"command\""));
+  EXPECT_THAT(parse("backend = \"command\"\ncommand = \"archive.sh\"").status().message(), HasSubstr("absolute path"));
+  EXPECT_THAT(parse("purge_delay = \"1s\"").status().message(), HasSubstr("before the first [[nodes]]"));
+  for (const char* line : {"endpoint = \"https://user:hunter2@s3.example\"", "secret_access_key = \"hunter2\""}) {
+    EXPECT_THAT(parse(std::string("backend = \"s3\"\n") + line).status().message(),
+                testing::AllOf(HasSubstr("nodes.archive"), testing::Not(HasSubstr("hunter2"))));
+  }
+}
+
 TEST(ConfigFileTest, ChecksTheNodes) {
   EXPECT_THAT(GetErrorWith("id = 2", "id = 1"), HasSubstr("nodes.id = 1: must be unique"));
   EXPECT_THAT(GetErrorWith("id = 2", "port = 2"), HasSubstr("port = 2: unknown key"));

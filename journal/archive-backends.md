@@ -1,0 +1,53 @@
+# Archive back ends: a spool, a site's command and S3
+
+**Problem.** The only archive was the simulated library, so no site could use Firn. `VolumeDevice` cannot be implemented directly on
+tape software or on S3: a writer sends blocks out of order, syncs and reads back after each batch, and truncates.
+
+## Options
+
+| Question | Options | Choice, and why |
+| --- | --- | --- |
+| Unit of storage | One object for each file, or whole volumes | Volumes. 1.5 billion objects would cost as many PUTs for each copy, and tape needs aggregates anyway. The price is that one small file recalls a whole volume |
+| Tape | SCSI, a POSIX directory, a site's command | The command. `fsync` on LTFS does not mean "on tape", and with SCSI Firn would own changers and labels |
+| Where the spool lives | A new store, or the library's files | The library with its delays set to 0. The spool and the recall cache are the same files as before, so drives, repair and the volume format are unchanged, and a node moves to a back end just by uploading them |
+| Who starts a recall | (a) `AcquireDrive`, with the scheduler skipping such volumes. (b) The shard | (b), with (a) only for repairs. A shard reports only its 32 oldest demands for each user, so under (a) 32 slow recalls would hide every later restore from the scheduler. The shard instead reports only online volumes, and the scheduler is unchanged. It also gives back the fast-tier space of restores that wait for a recall |
+| Which copy | Both at once, or one | One, by `recall_latency` and then a hash, so that all shards agree. The second starts when the first fails or is overdue |
+| Proof of identity | An object's content, or its name | The name. `get` may wait for a tape, and `stat` does not |
+| What a release relies on | (a) The catalog alone. (b) A `stat` for each volume | (b) if it answers within 0.5 s, and otherwise an answer or listing of the last 2 minutes. With (a), a release just after the loss of both objects would lose the file. The price is that releases of stored files stop during an outage, as they do when a node is down |
+| Headers for a restore of the metadata | Recall the index on demand, or keep them in the catalog | In the catalog, which grows by the size of a header for each copy. The index is then just pages of catalog records |
+| Volumes over 5 GB on S3 | Several objects, or multipart | Multipart, inside the S3 back end. Several objects would have forced the command back end to copy each piece to a file. A crash can leave parts, which needs a lifecycle rule |
+| Checksum of a PUT | CRC32C, or `Content-MD5` | MD5: it is the same for whole objects and parts, and of the servers tried beforehand only moto ignores it, whereas SeaweedFS also ignores CRC32C. It costs one more pass over the file |
+| Whether an S3 object needs a restore | Its headers, or reading a byte | A byte. Tape gateways are documented to send `ongoing-request="false"` before any restore |
+| A start during an outage | Always refuse, or never | Refuse only if the settings' fingerprint, which includes the script's content, is new. A wrong script then fails at once, and an outage does not keep a node down |
+| `verify_by_download` | | On by default. Off saves one download of each volume, and in an archival class a recall, but trusts the server |
+
+## What distrust costs
+
+A wrong answer must repeat between two checks of the identity before it counts. For bytes that was not enough: a `get` that always
+returns zeros of the right size repeats too, so the identity object must also download correctly. An upload therefore takes about 11
+calls for the volume and its index, and a removal 10.
+
+The verification downloads into the spool, since a site's `get` cannot write to a pipe. A full spool could then never empty, so writers
+must leave space for the largest spooled volume, and one file can use only half of the disk.
+
+## Measured
+
+On a loaded machine with 32 cores, for one file that is archived, stored, released and restored through one archive node:
+
+| Back end | Peak memory at 128 MiB | At 1 GiB | The node's CPU time at 1 GiB |
+| --- | --- | --- | --- |
+| The example script | 85 MiB | 97 MiB | 10.4 s |
+| MinIO | 83 MiB | 81 MiB | 12.5 s |
+
+Throughput has not been compared with another S3 client. A volume is read four times after its read-back: for its checksum, its index, the
+upload, and on S3 the MD5. The first two could be one pass. Linking libcurl raised the CPU time of `firn --version` from 22 to 29 ms.
+
+## What the simulator found
+
+With `--backend`, seed 99 never rebuilt a copy. The repair started a recall and looked again after 5 s, but a `cache_duration` of 0 evicted the volume
+after 3 s, each time. A volume that background work has recalled now stays for 30 s, or until its first use.
+
+## Rejected along the way
+
+- `posix_spawn` for the site's program: it cannot set the parent-death signal, so `firn cluster down` left recalls running.
+- Checking the identity once after a removal: on a bare mount point the removal succeeds, and the mount can return before the check. The node now also asks for the object's size.

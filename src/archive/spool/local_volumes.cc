@@ -1,0 +1,106 @@
+#include "archive/spool/local_volumes.h"
+
+#include <algorithm>
+
+#include <spdlog/spdlog.h>
+
+#include "common/retry_delays.h"
+
+namespace firn {
+namespace {
+
+// Longer than the interval at which a shard asks about the volumes of its queued restores.
+constexpr Duration kMinIdleTime = 3s;
+
+bool IsIdle(const LocalVolumes::Volume& volume, Duration min_idle_time) {
+  return volume.reader_count == 0 && (!volume.last_use_time || GetNow() >= *volume.last_use_time + min_idle_time);
+}
+
+}  // namespace
+
+LocalVolumes::LocalVolumes(VolumeDevice& files, Catalog& catalog, Duration cache_duration)
+    : files_(files), catalog_(catalog), cache_duration_(std::max(cache_duration, kMinIdleTime)) {
+  tasks_.Spawn(RunEviction());
+}
+
+LocalVolumes::Volume* LocalVolumes::Find(VolumeId volume) {
+  const auto entry = volumes_.find(volume);
+  return entry == volumes_.end() ? nullptr : &entry->second;
+}
+
+LocalVolumes::Volume& LocalVolumes::Add(VolumeId volume) {
+  const auto [entry, is_new] = volumes_.try_emplace(volume);
+  if (is_new) entry->second.sequence = next_sequence_++;
+  return entry->second;
+}
+
+// A file that cannot be removed is found again at the next start.
+Task<> LocalVolumes::Evict(VolumeId volume) {
+  FIRN_CHECK(catalog_.FindVolume(volume).value_or(pb::VolumeRecord()).has_stored(), "volume {:#x} is not stored",
+             volume);
+  volumes_.erase(volume);
+  for (const auto& [id, error] : co_await files_.Remove({volume}))
+    spdlog::error("cannot remove the cached volume {:#x}: {}", id, error.ToString());
+}
+
+Task<> LocalVolumes::MarkStored(VolumeId volume) {
+  Volume& state = volumes_.at(volume);
+  state.is_cached = true;
+  if (IsIdle(state, kMinIdleTime)) co_await Evict(volume);
+}
+
+uint64_t LocalVolumes::SumSizes(bool is_cached) const {
+  uint64_t sum = 0;
+  for (const auto& [id, volume] : volumes_) sum += volume.is_cached == is_cached ? volume.size : 0;
+  return sum;
+}
+
+Task<Result<DiskSpace>> LocalVolumes::GetSpace(VolumeDevice::Use use) {
+  Result<DiskSpace> space =
+      co_await (use == VolumeDevice::Use::kRepacking ? files_.GetRepackingSpace() : files_.GetSpace());
+  if (space.ok()) space->available_bytes = (space->available_bytes + SumSizes(false) + SumSizes(true)) / 2;
+  co_return space;
+}
+
+Task<Result<bool>> LocalVolumes::HasSpoolSpace(uint64_t byte_count) {
+  uint64_t largest_size = 0;
+  for (const auto& [id, volume] : volumes_) largest_size = std::max(largest_size, volume.is_cached ? 0 : volume.size);
+  return MakeSpace(byte_count + largest_size);
+}
+
+Task<Result<bool>> LocalVolumes::MakeSpace(uint64_t byte_count) {
+  while (true) {
+    const Result<DiskSpace> space = co_await files_.GetSpace();
+    FIRN_CO_RETURN_IF_ERROR(space);
+    if (space->available_bytes >= reserved_bytes_ + byte_count) co_return true;
+    const VolumeId volume = FindIdleVolume(kMinIdleTime);
+    if (volume == 0) co_return false;
+    co_await Evict(volume);
+  }
+}
+
+Task<> LocalVolumes::WaitForSpace(uint64_t byte_count) {
+  while (true) {
+    const Result<bool> has_space = co_await MakeSpace(byte_count);
+    if (has_space.ok() && *has_space) co_return;
+    co_await Sleep(kBackgroundRetryDelay);
+  }
+}
+
+VolumeId LocalVolumes::FindIdleVolume(Duration min_idle_time) const {
+  VolumeId oldest = 0;
+  for (const auto& [id, volume] : volumes_) {
+    if (!volume.is_cached || !IsIdle(volume, min_idle_time)) continue;
+    if (oldest == 0 || volume.last_use_time < volumes_.at(oldest).last_use_time) oldest = id;
+  }
+  return oldest;
+}
+
+Task<> LocalVolumes::RunEviction() {
+  while (true) {
+    co_await Sleep(kBackgroundRetryDelay);
+    while (const VolumeId volume = FindIdleVolume(cache_duration_)) co_await Evict(volume);
+  }
+}
+
+}  // namespace firn

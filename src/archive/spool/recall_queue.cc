@@ -1,0 +1,133 @@
+#include "archive/spool/recall_queue.h"
+
+#include <algorithm>
+
+#include <spdlog/spdlog.h>
+
+#include "common/retry_delays.h"
+
+namespace firn {
+namespace {
+
+constexpr size_t kMaxRecallCount = 4096;
+// Repairs, repacks and scrubbing would otherwise recall more than the disk holds, ahead of the restores.
+constexpr int kMaxBackgroundRecallCount = 8;
+constexpr size_t kMaxDownloadCount = 256;  // Many, so that the site's software can order them by tape and position.
+constexpr Duration kRequestLifetime = 1min;
+// Background work looks for its volume only every few seconds, and must find it before its eviction.
+constexpr Duration kBackgroundGraceTime = 30s;
+constexpr Duration kMaxRetryDelay = 10s;
+
+Task<bool> HasDigest(std::optional<FileDigest> digest, const RemoteStore::Download& file) {
+  co_return file.digest == digest;
+}
+
+}  // namespace
+
+RecallQueue::RecallQueue(RemoteStore& remote, TransferDirectory& transfers, LocalVolumes& local,
+                         VolumePresence& presence, Catalog& catalog, Duration recall_latency, Installer install)
+    : remote_(remote),
+      transfers_(transfers),
+      local_(local),
+      presence_(presence),
+      catalog_(catalog),
+      recall_latency_(recall_latency),
+      install_(std::move(install)),
+      downloads_(kMaxDownloadCount) {
+  tasks_.Spawn(DropEndedRecalls());
+}
+
+void RecallQueue::Start(VolumeId volume, bool is_background) {
+  if (const auto entry = recalls_.find(volume); entry != recalls_.end()) {
+    entry->second.request_time = GetNow();
+    return;
+  }
+  if (recalls_.size() >= kMaxRecallCount) return;
+  const auto is_background_recall = [](const auto& item) { return item.second.is_background; };
+  if (is_background && std::ranges::count_if(recalls_, is_background_recall) >= kMaxBackgroundRecallCount) return;
+  Recall& recall = recalls_[volume];
+  recall.request_time = GetNow();
+  recall.overdue_time = GetNow() + recall_latency_;
+  recall.is_background = is_background;
+  recall.task.Spawn(RunRecall(volume, recall));
+}
+
+void RecallQueue::Cancel(VolumeId volume) { recalls_.erase(volume); }
+
+pb::RecallState RecallQueue::GetState(VolumeId volume) const {
+  const auto entry = recalls_.find(volume);
+  if (entry == recalls_.end()) return recalls_.size() < kMaxRecallCount ? pb::RECALL_OFFLINE : pb::RECALL_OVERDUE;
+  return entry->second.error.ok() && GetNow() < entry->second.overdue_time ? pb::RECALL_RUNNING : pb::RECALL_OVERDUE;
+}
+
+void RecallQueue::FillStatus(pb::ArchiveNodeStatus& status) const {
+  status.set_pending_recalls(recalls_.size());
+  status.set_recalls_completed(completed_count_);
+  for (const auto& [volume, recall] : recalls_) {
+    if (status.storage_error().empty()) status.set_storage_error(recall.error.message());
+  }
+}
+
+Task<> RecallQueue::RunRecall(VolumeId volume, Recall& recall) {
+  for (Duration delay = kForegroundRetryDelay; GetNow() < recall.request_time + kRequestLifetime;
+       delay = std::min(2 * delay, kMaxRetryDelay)) {
+    const Status status = co_await RecallVolume(volume);
+    if (status.ok()) break;
+    if (recall.error.ok()) spdlog::error("cannot recall volume {:#x}: {}", volume, status.message());
+    recall.error = Status(pb::UNAVAILABLE, fmt::format("cannot recall volume {}: {}", volume, status.message()));
+    co_await Sleep(GetRandomDuration(delay / 2, delay));
+  }
+  recall_ended_.NotifyAll();
+}
+
+Task<Status> RecallQueue::RecallVolume(VolumeId volume) {
+  const pb::VolumeRecord record = catalog_.FindVolume(volume).value_or(pb::VolumeRecord());
+  const std::optional<pb::StoredVolume> stored = record.has_stored() ? std::optional(record.stored()) : std::nullopt;
+  const std::string name = GetVolumeObjectName(volume);
+  const Result<uint64_t> size =
+      stored ? Result<uint64_t>(stored->size()) : co_await remote_.GetSize(name, std::nullopt);
+  FIRN_CO_RETURN_IF_ERROR(size);
+  if (const Status status = co_await remote_.GetBackend().Prepare(name); status.code() != pb::NOT_FOUND)
+    FIRN_CO_RETURN_IF_ERROR(status);
+  co_return co_await downloads_.Run(local_.RunWithSpace(*size, DownloadVolume(volume, stored)));
+}
+
+Task<Status> RecallQueue::DownloadVolume(VolumeId volume, std::optional<pb::StoredVolume> stored) {
+  const std::optional<FileDigest> expected_digest =
+      stored ? std::optional(FileDigest{stored->size(), stored->checksum()}) : std::nullopt;
+  const Result<RemoteStore::Download> download =
+      co_await remote_.DownloadObject(GetVolumeObjectName(volume), std::bind_front(&HasDigest, expected_digest));
+  if (download.code() == pb::NOT_FOUND && stored) {
+    presence_.RecordSize(volume, 0);
+    co_return Status();
+  }
+  FIRN_CO_RETURN_IF_ERROR(download);
+  if (const Status status = co_await install_(volume, download->path); !status.ok()) {
+    co_await transfers_.RemoveFile(download->path);
+    co_return status;
+  }
+  if (stored) {
+    presence_.RecordSize(volume, download->digest.size);
+    stored = catalog_.FindVolume(volume)->stored();
+    // A damaged volume is due for scrubbing, which finds the copies concerned.
+    stored->set_verification_time(download->digest == expected_digest ? GetWallTime() : 0);
+    catalog_.SetStoredVolume(volume, stored);
+  }
+  LocalVolumes::Volume& state = local_.Add(volume);
+  state.size = download->digest.size;
+  state.is_cached = stored.has_value();
+  state.may_be_remote = true;
+  state.last_use_time = GetNow() + (recalls_.at(volume).is_background ? kBackgroundGraceTime : 0s);
+  ++completed_count_;
+  co_return Status();
+}
+
+// A task cannot destroy the scope that runs it.
+Task<> RecallQueue::DropEndedRecalls() {
+  while (true) {
+    co_await recall_ended_.Wait();
+    std::erase_if(recalls_, [](const auto& item) { return item.second.task.GetTaskCount() == 0; });
+  }
+}
+
+}  // namespace firn

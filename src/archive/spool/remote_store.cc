@@ -1,0 +1,206 @@
+#include "archive/spool/remote_store.h"
+
+#include <algorithm>
+#include <charconv>
+#include <tuple>
+
+#include "archive/imported_volume.h"
+#include "archive/spool/backend_check.h"
+#include "archive/task_limits.h"
+#include "common/checksum.h"
+#include "common/escape.h"
+#include "common/limits.h"
+
+namespace firn {
+namespace {
+
+constexpr std::string_view kVolumeSuffix = ".volume";
+constexpr std::string_view kIndexSuffix = ".index";
+// The owner is in the name, so that a check needs no `get`, which may wait for a tape.
+constexpr std::string_view kIdentityPrefix = "owner-";
+constexpr size_t kIdLength = 16;
+constexpr uint64_t kCheckObjectSize = 4 * kKiB;
+constexpr Duration kCheckCallTimeout = 20s;
+
+Status MakeUnavailable(std::string message) { return {pb::UNAVAILABLE, std::move(message)}; }
+Status MakeUnavailable(const Status& status) { return status.ok() ? status : MakeUnavailable(status.message()); }
+
+std::optional<VolumeId> ParseName(std::string_view name, std::string_view suffix) {
+  if (name.size() != kIdLength + suffix.size() || !name.ends_with(suffix)) return std::nullopt;
+  VolumeId volume = 0;
+  const bool is_number = std::from_chars(name.data(), &name[kIdLength], volume, 16).ptr == &name[kIdLength];
+  return is_number && volume != 0 && volume < kSyntheticVolumeFlag ? std::optional(volume) : std::nullopt;
+}
+
+}  // namespace
+
+std::string GetVolumeObjectName(VolumeId volume) { return fmt::format("{:016x}{}", volume, kVolumeSuffix); }
+std::string GetIndexObjectName(VolumeId volume) { return fmt::format("{:016x}{}", volume, kIndexSuffix); }
+
+RemoteStore::RemoteStore(std::unique_ptr<VolumeBackend> backend, TransferDirectory& transfers, const std::string& owner)
+    : backend_(std::move(backend)),
+      transfers_(transfers),
+      identity_name_(fmt::format("{}{}", kIdentityPrefix, owner)),
+      identity_content_(fmt::format("The volumes beside this object belong to the Firn node {}.\n", owner)) {}
+
+Task<Status> RemoteStore::Claim(bool may_be_empty) {
+  FIRN_CO_RETURN_IF_ERROR(co_await CheckBackend(
+      *backend_, transfers_,
+      {.object_size = kCheckObjectSize, .call_timeout = kCheckCallTimeout, .allows_slow_get = true}));
+  const bool is_unowned = (co_await backend_->GetSize(identity_name_)).code() == pb::NOT_FOUND;
+  Status status = is_unowned && may_be_empty ? co_await PutIdentity() : Status();
+  if (status.ok()) status = (co_await List()).status();
+  co_return status.ok() ? status : Status(pb::INVALID_ARGUMENT, status.message());
+}
+
+Task<Status> RemoteStore::PutIdentity() {
+  // The listing fails in any case, because it lacks the identity. It tells whether the store has another owner.
+  if (const Result<Listing> listing = co_await List(); listing.status().detail() != pb::NOT_FOUND)
+    co_return listing.status();
+  const Result<std::string> path = co_await transfers_.CreateFile(identity_content_);
+  FIRN_CO_RETURN_IF_ERROR(path);
+  const Status status = co_await backend_->Put(*path, identity_name_, VolumeBackend::ObjectKind::kMetadata);
+  co_await transfers_.RemoveFile(*path);
+  co_return status;
+}
+
+Task<Status> RemoteStore::CheckIdentity() {
+  const Result<uint64_t> size = co_await backend_->GetSize(identity_name_);
+  if (size.ok() && *size == identity_content_.size()) co_return Status();
+  if (!size.ok() && size.code() != pb::NOT_FOUND) co_return MakeUnavailable(size.status());
+  co_return MakeUnavailable(fmt::format("the back end has no object {} of {} bytes, so it is not this node's",
+                                        identity_name_, identity_content_.size()));
+}
+
+Task<Result<RemoteStore::Listing>> RemoteStore::List() {
+  Listing listing;
+  bool has_identity = false;
+  std::string other_owner;
+  FIRN_CO_RETURN_IF_ERROR(MakeUnavailable(co_await backend_->List([&](std::string_view name) {
+    if (const std::optional<VolumeId> volume = ParseName(name, kVolumeSuffix)) listing.volumes.push_back(*volume);
+    if (const std::optional<VolumeId> volume = ParseName(name, kIndexSuffix)) listing.indexes.push_back(*volume);
+    has_identity |= name == identity_name_;
+    if (name.starts_with(kIdentityPrefix) && !name.starts_with(identity_name_ + '.') && name != identity_name_)
+      other_owner = name;
+  })));
+  if (!other_owner.empty()) {
+    co_return MakeUnavailable(
+        fmt::format("the back end has the object {} of another node; each node needs its own "
+                    "directory or bucket",
+                    EscapeName(other_owner)));
+  }
+  if (!has_identity) {
+    co_return Status(pb::UNAVAILABLE,
+                     fmt::format("the back end does not list the object {}, so it is not this node's", identity_name_),
+                     pb::NOT_FOUND);
+  }
+  std::ranges::sort(listing.volumes);
+  std::ranges::sort(listing.indexes);
+  co_return listing;
+}
+
+Task<Result<uint64_t>> RemoteStore::GetSize(std::string name, std::optional<uint64_t> expected_size) {
+  for (std::optional<uint64_t> previous_size;;) {
+    const Result<uint64_t> answer = co_await backend_->GetSize(name);
+    if (!answer.ok() && answer.code() != pb::NOT_FOUND) co_return MakeUnavailable(answer.status());
+    const uint64_t size = answer.ok() ? *answer : 0;
+    if (size == expected_size) co_return size;
+    FIRN_CO_RETURN_IF_ERROR(co_await CheckIdentity());
+    if (size == previous_size) co_return size;
+    if (previous_size) co_return MakeUnavailable(fmt::format("the size of {} changes", name));
+    previous_size = size;
+  }
+}
+
+Task<Status> RemoteStore::Upload(std::string path, FileDigest digest, std::string name,
+                                 VolumeBackend::ObjectKind kind) {
+  FIRN_CO_RETURN_IF_ERROR(co_await CheckIdentity());
+  FIRN_CO_RETURN_IF_ERROR(MakeUnavailable(co_await backend_->Put(std::move(path), name, kind)));
+  const Result<uint64_t> size = co_await backend_->GetSize(name);
+  FIRN_CO_RETURN_IF_ERROR(MakeUnavailable(size.status()));
+  if (*size != digest.size) {
+    // A store that keeps the first version of a name would otherwise never take the right one.
+    std::ignore = co_await backend_->Remove(name);
+    co_return MakeUnavailable(fmt::format("the upload of {} has stored {} bytes of {}", name, *size, digest.size));
+  }
+  if (!backend_->VerifiesUploads()) FIRN_CO_RETURN_IF_ERROR(MakeUnavailable(co_await backend_->Prepare(name)));
+  co_return Status();
+}
+
+Task<Status> RemoteStore::Verify(std::string name, FileDigest digest) {
+  if (!backend_->VerifiesUploads()) {
+    const Result<FileDigest> stored_digest = co_await DownloadDigest(name);
+    FIRN_CO_RETURN_IF_ERROR(MakeUnavailable(stored_digest.status()));
+    if (*stored_digest != digest) {
+      std::ignore = co_await backend_->Remove(name);
+      co_return MakeUnavailable(fmt::format("the download of {} differs from its upload", name));
+    }
+  }
+  // The object may have gone to a bare mount point.
+  FIRN_CO_RETURN_IF_ERROR(co_await CheckIdentity());
+  const Result<uint64_t> size = co_await GetSize(name, digest.size);
+  FIRN_CO_RETURN_IF_ERROR(size);
+  co_return *size == digest.size ? Status() : MakeUnavailable(fmt::format("{} has vanished after its upload", name));
+}
+
+Task<Result<RemoteStore::Download>> RemoteStore::DownloadOnce(std::string name) {
+  const std::string path = transfers_.MakePath();
+  const Status status = co_await backend_->Get(std::move(name), path);
+  const Result<FileDigest> digest =
+      status.ok() ? co_await ComputeFileDigest(transfers_.GetDisk(), path) : Result<FileDigest>(status);
+  if (digest.ok()) co_return Download{path, *digest};
+  co_await transfers_.RemoveFile(path);
+  co_return digest.status();
+}
+
+Task<Result<FileDigest>> RemoteStore::DownloadDigest(std::string name) {
+  const Result<Download> download = co_await DownloadOnce(std::move(name));
+  FIRN_CO_RETURN_IF_ERROR(download);
+  co_await transfers_.RemoveFile(download->path);
+  co_return download->digest;
+}
+
+Task<Result<RemoteStore::Download>> RemoteStore::DownloadObject(std::string name,
+                                                                Function<Task<bool>(const Download&)> is_expected) {
+  for (std::optional<FileDigest> previous_digest;;) {
+    Result<Download> download = co_await DownloadOnce(name);
+    if (!download.ok()) {
+      // A site's `get` need not tell an absent object from another failure.
+      const Result<uint64_t> size = co_await GetSize(name, std::nullopt);
+      if (size.ok() && *size == 0) co_return Status(pb::NOT_FOUND, fmt::format("the back end has lost {}", name));
+      co_return MakeUnavailable(download.status());
+    }
+    if (co_await is_expected(*download)) co_return download;
+    Status status = MakeUnavailable(fmt::format("two downloads of {} differ", name));
+    if (download->digest == previous_digest) status = co_await ConfirmDownload(name, download->digest);
+    if (status.ok()) co_return download;
+    co_await transfers_.RemoveFile(download->path);
+    if (std::exchange(previous_digest, download->digest)) co_return status;
+  }
+}
+
+// Rules out a `get` that is wrong in the same way each time.
+Task<Status> RemoteStore::ConfirmDownload(std::string name, FileDigest digest) {
+  const Result<uint64_t> size = co_await GetSize(name, digest.size);
+  FIRN_CO_RETURN_IF_ERROR(size);
+  if (*size != digest.size)
+    co_return MakeUnavailable(fmt::format("got {} bytes of {}, which has {}", digest.size, name, *size));
+  const Result<FileDigest> identity = co_await DownloadDigest(identity_name_);
+  FIRN_CO_RETURN_IF_ERROR(MakeUnavailable(identity.status()));
+  if (*identity == FileDigest{identity_content_.size(), ComputeHash(identity_content_)}) co_return Status();
+  co_return MakeUnavailable(fmt::format("the back end returns wrong bytes for {} and for {}", name, identity_name_));
+}
+
+// The index goes first, because one without its volume would stand for lost copies.
+Task<Status> RemoteStore::RemoveVolume(VolumeId volume) {
+  for (const std::string& name : {GetIndexObjectName(volume), GetVolumeObjectName(volume)}) {
+    FIRN_CO_RETURN_IF_ERROR(MakeUnavailable(co_await backend_->Remove(name)));
+    // A removal also succeeds on a bare mount point.
+    const Result<uint64_t> size = co_await GetSize(name, std::nullopt);
+    FIRN_CO_RETURN_IF_ERROR(size);
+    if (*size > 0) co_return MakeUnavailable(fmt::format("{} still exists after its removal", name));
+  }
+  co_return Status();
+}
+
+}  // namespace firn

@@ -1,0 +1,336 @@
+#include "archive/spool/spooled_device.h"
+
+#include <algorithm>
+#include <limits>
+
+#include <spdlog/spdlog.h>
+
+#include "archive/simulated/simulated_library.h"
+#include "archive/spool/volume_index.h"
+#include "cluster/placement.h"
+
+namespace firn {
+namespace {
+
+constexpr size_t kMaxConcurrentRemovalCount = 8;
+// A writer is admitted only with space for a volume, or for this fraction of a small disk.
+constexpr uint64_t kWriterSpaceDivisor = 16;
+
+ClusterConfig RemoveDriveDelays(ClusterConfig config) {
+  config.archive_mount_latency = config.archive_full_seek_time = 0s;
+  config.archive_bandwidth = std::numeric_limits<int64_t>::max();
+  return config;
+}
+
+Status MakeOfflineError(VolumeId volume) {
+  return {pb::UNAVAILABLE, fmt::format("volume {:#x} needs a recall", volume)};
+}
+
+// Returns whether the file has arrived intact, and leaves the outcome of its reading in `result`.
+Task<bool> CheckIndex(Disk& disk, std::string path, VolumeId volume, Result<pb::StoredVolume>& result) {
+  result = co_await ReadVolumeIndex(disk, std::move(path), volume, [](const std::vector<CatalogEntry>&) {});
+  co_return result.code() != pb::CORRUPTED;
+}
+
+}  // namespace
+
+// Keeps its volume from being evicted, and accounts for what it writes.
+class SpooledDevice::Drive final : public DriveHandle {
+ public:
+  Drive(SpooledDevice& device, std::unique_ptr<DriveHandle> drive) : device_(device), drive_(std::move(drive)) {
+    if (LocalVolumes::Volume* volume = device_.local_.Find(drive_->GetVolume())) {
+      ++volume->reader_count;
+      held_volume_ = {drive_->GetVolume(), volume->sequence};
+    }
+  }
+
+  VolumeId GetVolume() const override { return drive_->GetVolume(); }
+  void Mount(VolumeId volume) override { drive_->Mount(volume); }
+
+  Task<Result<std::vector<Result<std::string>>>> Read(std::vector<Range> ranges) override {
+    const VolumeId volume = GetVolume();
+    if (ranges.empty()) co_return co_await drive_->Read({});
+    FIRN_CO_RETURN_IF_ERROR(device_.RequireOnline(volume));
+    Result<std::vector<Result<std::string>>> results = co_await drive_->Read(ranges);
+    FIRN_CO_RETURN_IF_ERROR(results);
+    if (std::ranges::all_of(*results, &Result<std::string>::ok)) co_return results;
+    // A cached file that fails says nothing about the bytes that the back end has.
+    const pb::VolumeRecord record = device_.GetRecord(volume);
+    const uint64_t stored_size =
+        record.stored().has_damaged_size() ? record.stored().damaged_size() : record.stored().size();
+    for (size_t index = 0; index < ranges.size(); ++index) {
+      if ((*results)[index].ok() || !record.has_stored() || ranges[index].offset + ranges[index].length > stored_size)
+        continue;
+      const LocalVolumes::Volume* local = device_.local_.Find(volume);
+      if (local != nullptr && local->is_cached) co_await device_.local_.Evict(volume);
+      co_return MakeOfflineError(volume);
+    }
+    co_return results;
+  }
+
+  Task<Status> Write(std::vector<Block> blocks) override {
+    if (is_closed_) co_return co_await drive_->Write({});
+    FIRN_CO_RETURN_IF_ERROR(co_await device_.AdmitBlocks(blocks));
+    co_return co_await drive_->Write(std::move(blocks));
+  }
+
+  Task<Status> Sync(VolumeId volume, uint64_t durable_size) override { return drive_->Sync(volume, durable_size); }
+  Task<Status> WaitUntilIdle() override { return drive_->WaitUntilIdle(); }
+
+  void Close() override {
+    drive_->Close();
+    is_closed_ = true;
+    const auto [id, sequence] = std::exchange(held_volume_, {});
+    LocalVolumes::Volume* volume = device_.local_.Find(id);
+    if (volume != nullptr && volume->sequence == sequence) --volume->reader_count;
+  }
+
+ private:
+  SpooledDevice& device_;
+  std::unique_ptr<DriveHandle> drive_;
+  std::pair<VolumeId, uint64_t /*sequence*/> held_volume_;
+  bool is_closed_ = false;
+};
+
+Task<Result<std::unique_ptr<SpooledDevice>>> SpooledDevice::Open(const Environment& environment, Catalog& catalog,
+                                                                 VolumeDirectoryOwner owner,
+                                                                 std::unique_ptr<VolumeBackend> backend) {
+  const uint64_t fingerprint = backend->GetFingerprint();
+  auto device = std::make_unique<SpooledDevice>(environment, catalog, std::move(owner), std::move(backend));
+  if (catalog.GetSummary().backend_fingerprint() == fingerprint) co_return device;
+  FIRN_CO_RETURN_IF_ERROR(co_await device->ListLocalVolumes());
+  if (const Status status = co_await device->remote_.Claim(!catalog.HasStoredVolumes()); !status.ok()) {
+    co_return Status(pb::INVALID_ARGUMENT, fmt::format("the archive back end fails its check: {}", status.message()));
+  }
+  catalog.SetBackendFingerprint(fingerprint);
+  FIRN_CO_RETURN_IF_ERROR(co_await catalog.Sync());
+  co_return device;
+}
+
+SpooledDevice::SpooledDevice(const Environment& environment, Catalog& catalog, VolumeDirectoryOwner owner,
+                             std::unique_ptr<VolumeBackend> backend)
+    : drive_config_(RemoveDriveDelays(environment.config)),
+      disk_(*environment.disk),
+      catalog_(catalog),
+      transfers_(disk_, fmt::format("{}/transfers", VolumeFiles::kRootDirectory)),
+      names_(disk_, VolumeFiles::kRootDirectory),
+      remote_(std::move(backend), transfers_, owner.name),
+      files_(CreateSimulatedLibrary(drive_config_, firn::GetDriveCount(drive_config_, environment.node), disk_,
+                                    std::move(owner))),
+      local_(*files_, catalog, FindNode(drive_config_, environment.node)->archive.cache_duration),
+      recalls_(remote_, transfers_, local_, presence_, catalog,
+               FindNode(drive_config_, environment.node)->archive.recall_latency,
+               std::bind_front(&SpooledDevice::InstallVolume, this)),
+      removals_(kMaxConcurrentRemovalCount) {}
+
+std::unique_ptr<DriveHandle> SpooledDevice::OpenDrive(size_t drive_index, VolumeId volume, Use use) {
+  return std::make_unique<Drive>(*this, files_->OpenDrive(drive_index, volume, use));
+}
+
+void SpooledDevice::FillStatus(pb::ArchiveNodeStatus& status) const {
+  files_->FillStatus(status);
+  status.mutable_limits()->clear_bandwidth();
+  if (status.storage_error().empty()) status.set_storage_error(presence_.GetError().message());
+  recalls_.FillStatus(status);
+  status.set_spooled_bytes(local_.SumSizes(/*is_cached=*/false));
+  status.set_cached_bytes(local_.SumSizes(/*is_cached=*/true));
+}
+
+Task<Status> SpooledDevice::ListLocalVolumes() {
+  if (is_disk_listed_) co_return Status();
+  const Result<std::vector<VolumeId>> volumes = co_await files_->ListVolumes();
+  FIRN_CO_RETURN_IF_ERROR(volumes);
+  FIRN_CO_RETURN_IF_ERROR(co_await transfers_.Reset());
+  // The previous process may have died before it synced that a volume is stored.
+  FIRN_CO_RETURN_IF_ERROR(co_await catalog_.Sync());
+  for (const VolumeId volume : *volumes) {
+    const Result<uint64_t> size = co_await files_->GetSize(volume);
+    const pb::VolumeRecord record = GetRecord(volume);
+    LocalVolumes::Volume& state = local_.Add(volume);
+    state.size = size.ok() ? *size : record.size();
+    state.is_cached = record.has_stored();
+    state.may_be_remote = true;
+    if (state.is_cached) state.last_use_time = GetNow();
+    if (state.is_cached && state.size != record.stored().size()) co_await local_.Evict(volume);
+  }
+  is_disk_listed_ = true;
+  co_return Status();
+}
+
+Task<Result<std::vector<VolumeId>>> SpooledDevice::ListVolumes() {
+  FIRN_CO_RETURN_IF_ERROR(co_await ListLocalVolumes());
+  const Result<RemoteStore::Listing> listing = co_await remote_.List();
+  FIRN_CO_RETURN_IF_ERROR(listing);
+  for (const auto& [volumes, is_index] : {std::pair(&listing->volumes, false), std::pair(&listing->indexes, true)}) {
+    for (size_t index = 0; index < volumes->size(); ++index) {
+      if (!GetRecord((*volumes)[index]).has_stored()) unrecovered_volumes_[(*volumes)[index]] = is_index;
+      if (index % kMaxBatchSize == 0) co_await Sleep(0s);
+    }
+  }
+  // The disk has the whole of a volume whose upload has not ended.
+  std::erase_if(unrecovered_volumes_,
+                [this](const auto& item) { return !item.second && local_.Find(item.first) != nullptr; });
+  is_backend_listed_ = true;
+  std::set<VolumeId> volumes;
+  for (const auto& [volume, state] : local_.GetAll()) volumes.insert(volume);
+  for (const auto& [volume, has_index] : unrecovered_volumes_) volumes.insert(volume);
+  co_return std::vector(volumes.begin(), volumes.end());
+}
+
+bool SpooledDevice::IsUnrecovered(VolumeId volume) const { return unrecovered_volumes_.contains(volume); }
+
+// The index overrules a local file, which may be an older state of the volume from a disk that was rolled back.
+Task<Result<bool>> SpooledDevice::ReadIndex(VolumeId volume, IndexVisitor visitor) {
+  if (!unrecovered_volumes_.contains(volume)) co_return GetRecord(volume).has_stored();
+  if (unrecovered_volumes_.at(volume)) {
+    Result<pb::StoredVolume> stored = pb::CORRUPTED;
+    const Result<RemoteStore::Download> download = co_await remote_.DownloadObject(
+        GetIndexObjectName(volume),
+        [&](const RemoteStore::Download& file) { return CheckIndex(disk_, file.path, volume, stored); });
+    if (download.code() != pb::NOT_FOUND) FIRN_CO_RETURN_IF_ERROR(download);
+    if (stored.ok()) {
+      const WallTime upload_time = stored->upload_time();
+      stored = co_await ReadVolumeIndex(disk_, download->path, volume, [&](std::vector<CatalogEntry> copies) {
+        visitor(std::move(copies), upload_time);
+      });
+    }
+    if (download.ok()) co_await transfers_.RemoveFile(download->path);
+    if (stored.ok()) {
+      catalog_.ClearUnidentifiedRanges(volume);
+      catalog_.SetStoredVolume(volume, *stored);
+      FIRN_CO_RETURN_IF_ERROR(co_await catalog_.Sync());
+      if (local_.Find(volume) != nullptr) co_await local_.Evict(volume);
+      unrecovered_volumes_.erase(volume);
+      co_return true;
+    }
+    if (stored.code() != pb::CORRUPTED) co_return stored.status();
+    spdlog::warn("volume {:#x} has no intact index, and is scanned instead", volume);
+    unrecovered_volumes_.at(volume) = false;
+  }
+  if (local_.Find(volume) == nullptr) {
+    const Result<uint64_t> size = co_await remote_.GetSize(GetVolumeObjectName(volume), std::nullopt);
+    FIRN_CO_RETURN_IF_ERROR(size);
+    if (*size > 0 && local_.Find(volume) == nullptr) recalls_.Start(volume, /*is_background=*/true);
+    if (*size > 0) co_return MakeOfflineError(volume);
+  }
+  unrecovered_volumes_.erase(volume);
+  co_return false;
+}
+
+Task<Result<uint64_t>> SpooledDevice::GetSize(VolumeId volume) {
+  if (IsImportedVolume(volume)) co_return co_await files_->GetSize(volume);
+  if (!GetRecord(volume).has_stored()) {
+    if (unrecovered_volumes_.contains(volume)) co_return MakeOfflineError(volume);
+    const bool was_listed = is_backend_listed_;
+    Result<uint64_t> size = co_await files_->GetSize(volume);
+    if (size.ok() && *size == 0 && !was_listed) co_return MakeOfflineError(volume);
+    if (!GetRecord(volume).has_stored()) co_return size;  // Otherwise its upload has ended, and its file may be gone.
+  }
+  const pb::StoredVolume stored = GetRecord(volume).stored();
+  co_return stored.has_damaged_size() ? stored.damaged_size() : stored.size();
+}
+
+Task<Status> SpooledDevice::RefreshSizes() {
+  FIRN_CO_RETURN_IF_ERROR(co_await files_->RefreshSizes());
+  co_return co_await presence_.CheckAllVolumes();
+}
+
+Task<Status> SpooledDevice::CheckWritable() {
+  FIRN_CO_RETURN_IF_ERROR(co_await files_->CheckWritable());
+  if (!is_disk_listed_) co_return Status(pb::UNAVAILABLE, "the node has not listed its spool yet");
+  const Result<DiskSpace> space = co_await local_.GetSpace(Use::kRegular);
+  FIRN_CO_RETURN_IF_ERROR(space);
+  const Result<bool> has_space = co_await local_.HasSpoolSpace(
+      2 * std::min(drive_config_.archive_volume_size, space->available_bytes / kWriterSpaceDivisor));
+  FIRN_CO_RETURN_IF_ERROR(has_space);
+  co_return *has_space || local_.GetAll().empty() ? Status() : Status(pb::BUSY, "the spool is full");
+}
+
+// A full spool is no NO_SPACE, after which the writer's claims would fail instead of waiting for the uploads.
+Task<Status> SpooledDevice::AdmitBlocks(const std::vector<DriveHandle::Block>& blocks) {
+  uint64_t byte_count = 0;
+  for (const DriveHandle::Block& block : blocks) {
+    LocalVolumes::Volume& volume = local_.Add(block.volume);
+    FIRN_CHECK(!volume.is_cached, "volume {:#x} is stored", block.volume);
+    volume.size = std::max(volume.size, block.offset + block.bytes.size());
+    byte_count += block.bytes.size();
+  }
+  const Result<bool> has_space = co_await local_.HasSpoolSpace(byte_count);
+  FIRN_CO_RETURN_IF_ERROR(has_space);
+  co_return *has_space ? Status() : Status(pb::UNAVAILABLE, "the spool is full");
+}
+
+Task<Status> SpooledDevice::Truncate(VolumeId volume, uint64_t size) {
+  if (GetRecord(volume).has_stored())
+    co_return Status(pb::NOT_PERMITTED, fmt::format("volume {:#x} is stored", volume));
+  FIRN_CO_RETURN_IF_ERROR(co_await files_->Truncate(volume, size));
+  if (LocalVolumes::Volume* local = local_.Find(volume)) local->size = size;
+  co_return Status();
+}
+
+pb::RecallState SpooledDevice::GetRecallState(VolumeId volume) {
+  if (LocalVolumes::Volume* local = local_.Find(volume)) {
+    local->last_use_time = GetNow();
+    return pb::RECALL_ONLINE;
+  }
+  if (IsImportedVolume(volume)) return pb::RECALL_ONLINE;
+  const pb::VolumeRecord record = GetRecord(volume);
+  if (!is_disk_listed_) return pb::RECALL_OVERDUE;
+  if (!record.has_stored())
+    return is_backend_listed_ && !unrecovered_volumes_.contains(volume) ? pb::RECALL_ONLINE : pb::RECALL_OVERDUE;
+  const bool is_lost = record.stored().has_damaged_size() && record.stored().damaged_size() == 0;
+  return is_lost || record.copy_count() == 0 ? pb::RECALL_ONLINE : recalls_.GetState(volume);
+}
+
+void SpooledDevice::StartRecall(VolumeId volume, bool is_background) {
+  if (is_disk_listed_ && GetRecord(volume).has_stored() && GetRecallState(volume) != pb::RECALL_ONLINE)
+    recalls_.Start(volume, is_background);
+}
+
+Task<Status> SpooledDevice::InstallVolume(VolumeId volume, std::string path) {
+  const Result<std::shared_ptr<File>> file = co_await disk_.OpenFile(path, Disk::OpenMode::kExisting);
+  FIRN_CO_RETURN_IF_ERROR(file);
+  FIRN_CO_RETURN_IF_ERROR(co_await (*file)->Sync());
+  const std::string target_path = GetPath(volume);
+  FIRN_CO_RETURN_IF_ERROR(co_await disk_.CreateDirectory(target_path.substr(0, target_path.rfind('/'))));
+  FIRN_CO_RETURN_IF_ERROR(co_await disk_.RenameFile(std::move(path), target_path));
+  co_return co_await names_.SyncName(volume);
+}
+
+bool SpooledDevice::MayRemove(VolumeId volume) {
+  const LocalVolumes::Volume* local = local_.Find(volume);
+  if (!is_backend_listed_ || unrecovered_volumes_.contains(volume) || (local != nullptr && local->is_uploading))
+    return false;
+  const pb::VolumeRecord record = GetRecord(volume);
+  if (!record.has_stored() || record.repack_reason() == pb::REPACK_NONE) return true;
+  const uint64_t barrier = removal_barriers_.try_emplace(volume, local_.GetNextSequence()).first->second;
+  return std::ranges::none_of(local_.GetAll(), [&](const auto& item) {
+    return !item.second.is_cached && item.second.sequence < barrier && GetRecord(item.first).copy_count() > 0;
+  });
+}
+
+Task<std::map<VolumeId, Status>> SpooledDevice::Remove(std::vector<VolumeId> volumes) {
+  std::vector<VolumeId> remote_volumes;
+  for (const VolumeId volume : volumes) {
+    const LocalVolumes::Volume* local = local_.Find(volume);
+    if (local == nullptr || local->may_be_remote) remote_volumes.push_back(volume);
+    recalls_.Cancel(volume);
+    local_.Forget(volume);
+    removal_barriers_.erase(volume);
+  }
+  std::map<VolumeId, Status> errors = co_await files_->Remove(std::move(volumes));
+  if (remote_volumes.empty()) co_return errors;
+  const Status identity_error = co_await remote_.CheckIdentity();
+  std::vector<Task<Status>> removals;
+  for (const VolumeId volume : remote_volumes) {
+    if (identity_error.ok()) removals.push_back(removals_.Run(remote_.RemoveVolume(volume)));
+  }
+  const std::vector<Status> results = co_await WhenAll(std::move(removals));
+  for (size_t index = 0; index < remote_volumes.size(); ++index) {
+    const Status& status = identity_error.ok() ? results[index] : identity_error;
+    if (!status.ok()) errors.emplace(remote_volumes[index], status);
+  }
+  co_return errors;
+}
+
+}  // namespace firn

@@ -1,0 +1,51 @@
+#include "archive/spool/transfer_directory.h"
+
+#include <tuple>
+
+#include "common/checksum.h"
+#include "common/limits.h"
+#include "io/event_loop.h"
+
+namespace firn {
+namespace {
+
+constexpr uint64_t kPieceSize = 1 * kMiB;
+
+}  // namespace
+
+Task<Result<FileDigest>> ComputeFileDigest(Disk& disk, std::string path) {
+  const Result<std::shared_ptr<File>> file = co_await disk.OpenFile(std::move(path), Disk::OpenMode::kReadOnly);
+  if (!file.ok()) co_return Status(pb::IO_ERROR, file.status().message());
+  FileChecksum checksum;
+  for (uint64_t size = 0;;) {
+    const Result<std::string> piece = co_await (*file)->Read(size, kPieceSize);
+    FIRN_CO_RETURN_IF_ERROR(piece);
+    checksum.Update(*piece);
+    size += piece->size();
+    if (piece->size() < kPieceSize) co_return FileDigest{size, checksum.GetDigest()};
+  }
+}
+
+Task<Status> TransferDirectory::Reset() {
+  FIRN_CO_RETURN_IF_ERROR(co_await disk_.CreateDirectory(path_));
+  const Result<std::vector<std::string>> names = co_await disk_.ListDirectory(path_);
+  FIRN_CO_RETURN_IF_ERROR(names);
+  for (const std::string& name : *names) co_await RemoveFile(fmt::format("{}/{}", path_, name));
+  co_return Status();
+}
+
+std::string TransferDirectory::MakePath() const { return fmt::format("{}/{:016x}", path_, GetRandom()); }
+
+Task<Result<std::string>> TransferDirectory::CreateFile(std::string content) {
+  const std::string path = MakePath();
+  const Result<std::shared_ptr<File>> file = co_await disk_.OpenFile(path, Disk::OpenMode::kCreate);
+  FIRN_CO_RETURN_IF_ERROR(file);
+  const Status status = co_await (*file)->Write(0, std::move(content));
+  if (status.ok()) co_return path;
+  co_await RemoveFile(path);
+  co_return status;
+}
+
+Task<> TransferDirectory::RemoveFile(std::string path) { std::ignore = co_await disk_.RemoveFile(std::move(path)); }
+
+}  // namespace firn

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <string>
+
+#include "io/disk.h"
+
+namespace firn {
+
+struct FileDigest {
+  uint64_t size = 0;
+  uint64_t checksum = 0;  // XXH3-64.
+
+  bool operator==(const FileDigest&) const = default;
+};
+
+// Reads the file in pieces of a few MiB.
+Task<Result<FileDigest>> ComputeFileDigest(Disk& disk, std::string path);
+
+// The temporary files of uploads and downloads.
+class TransferDirectory {
+ public:
+  TransferDirectory(Disk& disk, std::string path) : disk_(disk), path_(std::move(path)) {}
+
+  Disk& GetDisk() const { return disk_; }
+
+  // Creates the directory, and removes what an earlier process has left.
+  Task<Status> Reset();
+  // A path that no earlier process has used, so that a command that has outlived it writes to another file.
+  std::string MakePath() const;
+  // Returns the path of a new file.
+  Task<Result<std::string>> CreateFile(std::string content);
+  // Ignores errors. The next Reset tries again.
+  Task<> RemoveFile(std::string path);
+
+ private:
+  Disk& disk_;
+  const std::string path_;
+};
+
+}  // namespace firn

@@ -1,0 +1,118 @@
+#include "archive/spool/volume_presence.h"
+
+#include <algorithm>
+
+#include <spdlog/spdlog.h>
+
+namespace firn {
+namespace {
+
+constexpr size_t kMaxConcurrentCallCount = 16;
+constexpr size_t kMaxRunningQueryCount = 4096;
+constexpr size_t kVolumesPerPage = 256;
+constexpr Duration kPagePause = 100us;
+constexpr int kSampleSize = 16;  // A listing has no sizes, so each check asks for those of the next few volumes.
+constexpr Duration kAnswerTimeout = 500ms;  // Below the timeouts of the shards' confirmations.
+constexpr Duration kMaxAnswerAge = 2min;
+
+bool IsRecent(std::optional<TimePoint> time) { return time && GetNow() < *time + kMaxAnswerAge; }
+
+}  // namespace
+
+VolumePresence::VolumePresence(RemoteStore& remote, LocalVolumes& local, Catalog& catalog)
+    : remote_(remote), local_(local), catalog_(catalog), calls_(kMaxConcurrentCallCount) {}
+
+Task<Status> VolumePresence::CheckAllVolumes() {
+  const TimePoint start = GetNow();
+  error_ = co_await CompareListing();
+  listing_time_ = error_.ok() ? std::optional(start) : std::nullopt;
+  co_return error_;
+}
+
+Task<Status> VolumePresence::CompareListing() {
+  const Result<RemoteStore::Listing> listing = co_await remote_.List();
+  FIRN_CO_RETURN_IF_ERROR(listing);
+  int sample_count = 0;
+  for (std::vector<VolumeEntry> page = catalog_.ListVolumes(0, kVolumesPerPage); !page.empty();
+       page = catalog_.ListVolumes(page.back().id, kVolumesPerPage)) {
+    std::vector<Task<Status>> queries;
+    for (const auto& [volume, record] : page) {
+      if (!record.has_stored() || record.copy_count() == 0) continue;
+      const bool is_listed = std::ranges::binary_search(listing->volumes, volume);
+      const bool is_known_lost = record.stored().has_damaged_size() && record.stored().damaged_size() == 0;
+      const bool is_sampled = sample_count < kSampleSize && volume > sample_cursor_;
+      if (is_sampled) {
+        ++sample_count;
+        sample_cursor_ = volume;
+      }
+      if (is_sampled || (is_listed ? record.stored().has_damaged_size() : !is_known_lost))
+        queries.push_back(calls_.Run(QuerySize(volume)));
+    }
+    for (const Status& status : co_await WhenAll(std::move(queries))) FIRN_CO_RETURN_IF_ERROR(status);
+    if (IsImportedVolume(page.back().id)) break;
+    co_await Sleep(kPagePause);
+  }
+  if (sample_count < kSampleSize) sample_cursor_ = 0;
+  co_return Status();
+}
+
+Task<Status> VolumePresence::QuerySize(VolumeId volume) {
+  const pb::VolumeRecord record = catalog_.FindVolume(volume).value_or(pb::VolumeRecord());
+  if (!record.has_stored()) co_return Status();
+  const Result<uint64_t> size = co_await remote_.GetSize(GetVolumeObjectName(volume), record.stored().size());
+  FIRN_CO_RETURN_IF_ERROR(size);
+  // The volume may have been uploaded again meanwhile.
+  if (catalog_.FindVolume(volume).value_or(pb::VolumeRecord()).stored().upload_time() == record.stored().upload_time())
+    RecordSize(volume, *size);
+  co_return Status();
+}
+
+void VolumePresence::RecordSize(VolumeId volume, uint64_t size) {
+  const pb::VolumeRecord record = catalog_.FindVolume(volume).value_or(pb::VolumeRecord());
+  pb::StoredVolume stored = record.stored();
+  if (!record.has_stored() || size == (stored.has_damaged_size() ? stored.damaged_size() : stored.size())) return;
+  if (record.copy_count() > 0)
+    spdlog::warn("the back end has {} bytes of volume {:#x}, which had {}", size, volume, stored.size());
+  LocalVolumes::Volume* local = local_.Find(volume);
+  if (size != stored.size() && local != nullptr && local->is_cached && local->size == stored.size()) {
+    local->is_cached = false;
+    return catalog_.SetStoredVolume(volume, std::nullopt);
+  }
+  stored.set_damaged_size(size);
+  if (size == stored.size()) stored.clear_damaged_size();
+  catalog_.SetStoredVolume(volume, stored);
+}
+
+Task<std::map<VolumeId, Status>> VolumePresence::ConfirmVolumes(std::set<VolumeId> volumes) {
+  std::erase_if(volumes, [this](VolumeId volume) {
+    return !catalog_.FindVolume(volume).value_or(pb::VolumeRecord()).has_stored();
+  });
+  std::erase_if(queries_,
+                [](const auto& item) { return !item.second.is_running && !IsRecent(item.second.answer_time); });
+  for (const VolumeId volume : volumes) {
+    if (tasks_.GetTaskCount() < kMaxRunningQueryCount && !queries_[volume].is_running) tasks_.Spawn(RunQuery(volume));
+  }
+  const TimePoint deadline = GetNow() + kAnswerTimeout;
+  std::map<VolumeId, Status> errors;
+  for (const VolumeId volume : volumes) {
+    while (queries_[volume].is_running && GetNow() < deadline) co_await query_ended_.Wait(deadline);
+    const Query& query = queries_[volume];
+    if (!query.error.ok()) {
+      errors.emplace(volume, query.error);
+    } else if (!IsRecent(query.answer_time) && !IsRecent(listing_time_)) {
+      errors.emplace(volume, Status(pb::UNAVAILABLE, "the back end has not answered yet"));
+    }
+  }
+  co_return errors;
+}
+
+Task<> VolumePresence::RunQuery(VolumeId volume) {
+  Query& query = queries_[volume];
+  query.is_running = true;
+  query.error = co_await calls_.Run(QuerySize(volume));
+  query.answer_time = GetNow();
+  query.is_running = false;
+  query_ended_.NotifyAll();
+}
+
+}  // namespace firn

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "archive/spool/local_volumes.h"
+#include "archive/spool/remote_store.h"
+#include "archive/task_limits.h"
+
+namespace firn {
+
+// Keeps the catalog's record of whether the back end still has each stored volume, and at which size.
+class VolumePresence {
+ public:
+  VolumePresence(RemoteStore& remote, LocalVolumes& local, Catalog& catalog);
+
+  // Lists the back end, and asks for the sizes of the missing volumes, the damaged ones and a few others.
+  Task<Status> CheckAllVolumes();
+  // Why the last such check has failed.
+  const Status& GetError() const { return error_; }
+
+  // Asks for the sizes of the stored ones among `volumes`. An answer that takes longer than a release can wait is
+  // replaced by a recent one. Returns the errors of those without either.
+  Task<std::map<VolumeId, Status>> ConfirmVolumes(std::set<VolumeId> volumes);
+
+  // `size` comes from RemoteStore. A lost volume that is still cached is spooled again.
+  void RecordSize(VolumeId volume, uint64_t size);
+
+ private:
+  struct Query {
+    bool is_running = false;
+    std::optional<TimePoint> answer_time;
+    Status error;
+  };
+
+  Task<Status> CompareListing();
+  Task<Status> QuerySize(VolumeId volume);
+  Task<> RunQuery(VolumeId volume);
+
+  RemoteStore& remote_;
+  LocalVolumes& local_;
+  Catalog& catalog_;
+  ConcurrencyLimit calls_;
+  Status error_;
+  std::optional<TimePoint> listing_time_;  // The start of the last successful check of all volumes.
+  VolumeId sample_cursor_ = 0;
+  std::map<VolumeId, Query> queries_;
+  Notifier query_ended_;
+  TaskScope tasks_;
+};
+
+}  // namespace firn

@@ -1,0 +1,147 @@
+#include "archive/spool/volume_uploader.h"
+
+#include <algorithm>
+
+#include <spdlog/spdlog.h>
+
+#include "archive/spool/volume_index.h"
+#include "common/retry_delays.h"
+
+namespace firn {
+namespace {
+
+constexpr size_t kMaxUploadCount = 16;
+constexpr Duration kPollInterval = 200ms;
+constexpr Duration kMaxRetryDelay = 20s;
+constexpr size_t kCopiesPerPage = 1024;
+
+}  // namespace
+
+VolumeUploader::VolumeUploader(VolumeStore& store, SpooledDevice& device)
+    : store_(store), catalog_(store.GetCatalog()), device_(device), local_(device.GetLocalVolumes()) {
+  tasks_.Spawn(RunUploads());
+}
+
+void VolumeUploader::FillStatus(pb::ArchiveNodeStatus& status) const {
+  status.set_uploads_completed(completed_count_);
+  if (failures_.empty() || !status.storage_error().empty()) return;
+  const auto& [volume, failure] = *failures_.begin();
+  status.set_storage_error(fmt::format("cannot store volume {}: {}", volume, failure.error.message()));
+}
+
+// The oldest volume goes first, which also frees the spool for the verification of the others.
+Task<> VolumeUploader::RunUploads() {
+  while (true) {
+    co_await Sleep(kPollInterval);
+    std::erase_if(failures_, [this](const auto& item) { return local_.Find(item.first) == nullptr; });
+    std::map<uint64_t /*sequence*/, VolumeId> volumes;
+    for (const auto& [volume, state] : local_.GetAll()) {
+      if (IsReady(volume, state)) volumes.emplace(state.sequence, volume);
+    }
+    for (const auto& [sequence, volume] : volumes) {
+      co_await uploads_.WaitUntilAtMost(kMaxUploadCount - 1);
+      const LocalVolumes::Volume* state = local_.Find(volume);
+      if (state != nullptr && IsReady(volume, *state)) uploads_.Spawn(RunUpload(volume));
+    }
+  }
+}
+
+bool VolumeUploader::IsReady(VolumeId volume, const LocalVolumes::Volume& state) const {
+  if (state.is_cached || state.is_uploading || !store_.GetRecovery().GetScanError(volume).ok()) return false;
+  if (const auto failure = failures_.find(volume); failure != failures_.end() && GetNow() < failure->second.retry_time)
+    return false;
+  const pb::VolumeRecord record = catalog_.FindVolume(volume).value_or(pb::VolumeRecord());
+  return !record.is_open() && record.copy_count() > 0 && record.unidentified_ranges().empty();
+}
+
+Task<> VolumeUploader::RunUpload(VolumeId volume) {
+  LocalVolumes::Volume& state = *local_.Find(volume);
+  state.is_uploading = state.may_be_remote = true;
+  const std::string index_path = device_.GetTransfers().MakePath();
+  Status status = co_await StoreVolume(volume, index_path);
+  co_await device_.GetTransfers().RemoveFile(index_path);
+  state.is_uploading = false;
+  if (status.ok()) {
+    failures_.erase(volume);
+    ++completed_count_;
+    co_return co_await local_.MarkStored(volume);
+  }
+  Failure& failure = failures_[volume];
+  if (failure.error.ok())
+    spdlog::error("cannot store volume {:#x}, which stays in the spool: {}", volume, status.ToString());
+  failure.error = std::move(status);
+  failure.delay = std::clamp(2 * failure.delay, kBackgroundRetryDelay, kMaxRetryDelay);
+  failure.retry_time = GetNow() + GetRandomDuration(failure.delay / 2, failure.delay);
+}
+
+Task<Status> VolumeUploader::StoreVolume(VolumeId volume, std::string index_path) {
+  if (catalog_.FindVolume(volume)->has_stored()) co_return co_await catalog_.Sync();  // Only this step had failed.
+  Disk& disk = device_.GetTransfers().GetDisk();
+  // Without a back end, each attempt would read the whole volume in vain.
+  FIRN_CO_RETURN_IF_ERROR(co_await device_.GetRemoteStore().CheckIdentity());
+  const Result<FileDigest> digest = co_await ComputeFileDigest(disk, device_.GetPath(volume));
+  FIRN_CO_RETURN_IF_ERROR(digest);
+  pb::StoredVolume stored;
+  stored.set_size(digest->size);
+  stored.set_checksum(digest->checksum);
+  stored.set_upload_time(GetWallTime());
+  stored.set_verification_time(stored.upload_time());
+  FIRN_CO_RETURN_IF_ERROR(co_await WriteIndex(volume, stored, index_path));
+  const Result<FileDigest> index_digest = co_await ComputeFileDigest(disk, index_path);
+  FIRN_CO_RETURN_IF_ERROR(index_digest);
+
+  using enum VolumeBackend::ObjectKind;
+  FIRN_CO_RETURN_IF_ERROR(co_await StoreObject(device_.GetPath(volume), *digest, GetVolumeObjectName(volume), kVolume));
+  FIRN_CO_RETURN_IF_ERROR(co_await StoreObject(index_path, *index_digest, GetIndexObjectName(volume), kMetadata));
+  catalog_.SetStoredVolume(volume, stored);
+  co_return co_await catalog_.Sync();
+}
+
+Task<Status> VolumeUploader::StoreObject(std::string path, FileDigest digest, std::string name,
+                                         VolumeBackend::ObjectKind kind) {
+  RemoteStore& remote = device_.GetRemoteStore();
+  FIRN_CO_RETURN_IF_ERROR(co_await remote.Upload(std::move(path), digest, name, kind));
+  co_return co_await local_.RunWithSpace(remote.GetBackend().VerifiesUploads() ? 0 : digest.size,
+                                         remote.Verify(name, digest));
+}
+
+Task<Status> VolumeUploader::WriteIndex(VolumeId volume, const pb::StoredVolume& stored, std::string path) {
+  const Result<std::shared_ptr<File>> file =
+      co_await device_.GetTransfers().GetDisk().OpenFile(std::move(path), Disk::OpenMode::kCreate);
+  FIRN_CO_RETURN_IF_ERROR(file);
+  VolumeIndexWriter writer(*file);
+  VolumeScanner scanner = store_.CreateScanner(volume, stored.size());
+  for (std::optional<CatalogEntry> cursor;;) {
+    std::vector<CatalogEntry> copies = catalog_.ListVolumeCopies(volume, cursor, kCopiesPerPage);
+    if (copies.empty()) co_return co_await writer.Finish(stored);
+    cursor = copies.back();
+    FIRN_CO_RETURN_IF_ERROR(co_await RecordHeaders(scanner, stored.size(), copies));
+    FIRN_CO_RETURN_IF_ERROR(co_await writer.AddCopies(copies));
+  }
+}
+
+// Verifies each copy, so that the volume's checksum does not vouch for one that has decayed in the spool. Drops those
+// from `copies` that have left the volume meanwhile.
+Task<Status> VolumeUploader::RecordHeaders(VolumeScanner& scanner, uint64_t volume_size,
+                                           std::vector<CatalogEntry>& copies) {
+  for (CatalogEntry& copy : copies) {
+    Result<VolumeScanner::ScannedCopy> scanned = Status(pb::CORRUPTED, "the volume is truncated", kIncompleteCopy);
+    if (GetEndOffset(copy.record) <= volume_size) scanned = co_await scanner.ScanCopy(copy.record.offset());
+    const Status status = scanned.ok() ? CheckScannedCopy(*scanned, copy.id, copy.record) : scanned.status();
+    if (!status.ok()) store_.SetCopyStatus(copy, status);
+    if (status.code() != pb::CORRUPTED) FIRN_CO_RETURN_IF_ERROR(status);
+    *copy.record.mutable_header() = scanned.ok() ? scanned->descriptor : pb::CopyDescriptor();
+  }
+  std::vector<CatalogEntry> current_copies;
+  for (CatalogEntry& copy : copies) {
+    std::optional<pb::CopyRecord> record = catalog_.FindCopy(copy.id);
+    if (!record || record->volume() != copy.record.volume() || record->offset() != copy.record.offset()) continue;
+    *record->mutable_header() = std::move(*copy.record.mutable_header());
+    current_copies.push_back({copy.id, *std::move(record)});
+  }
+  copies = std::move(current_copies);
+  catalog_.PutCopies(copies);
+  co_return Status();
+}
+
+}  // namespace firn

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <map>
+
+#include "archive/spool/spooled_device.h"
+#include "archive/volume_store.h"
+
+namespace firn {
+
+// Stores each closed volume of the spool in the back end: the volume, its verification, the index, its verification,
+// the catalog's record, in this order. Only then may the local file go.
+class VolumeUploader {
+ public:
+  VolumeUploader(VolumeStore& store, SpooledDevice& device);
+
+  void FillStatus(pb::ArchiveNodeStatus& status) const;
+
+ private:
+  struct Failure {
+    Status error;
+    Duration delay{};
+    TimePoint retry_time;
+  };
+
+  Task<> RunUploads();
+  bool IsReady(VolumeId volume, const LocalVolumes::Volume& state) const;
+  Task<> RunUpload(VolumeId volume);
+  Task<Status> StoreVolume(VolumeId volume, std::string index_path);
+  Task<Status> WriteIndex(VolumeId volume, const pb::StoredVolume& stored, std::string path);
+  Task<Status> RecordHeaders(VolumeScanner& scanner, uint64_t volume_size, std::vector<CatalogEntry>& copies);
+  Task<Status> StoreObject(std::string path, FileDigest digest, std::string name, VolumeBackend::ObjectKind kind);
+
+  VolumeStore& store_;
+  Catalog& catalog_;
+  SpooledDevice& device_;
+  LocalVolumes& local_;
+  std::map<VolumeId, Failure> failures_;
+  uint64_t completed_count_ = 0;
+  TaskScope uploads_;
+  TaskScope tasks_;
+};
+
+}  // namespace firn

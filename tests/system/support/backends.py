@@ -1,0 +1,77 @@
+"""Archive back ends for a cluster, with faults. Each has `options` for `firn cluster up`."""
+
+import contextlib
+from pathlib import Path
+
+from support.s3 import S3Backend
+
+EXAMPLE_SCRIPT = Path(__file__).parents[3] / "deploy/archive-directory.sh"
+WRAPPER = """#!/bin/sh
+export FIRN_ARCHIVE_DIRECTORY={directory}/objects
+echo "$*" >>{directory}/calls || exit 1
+[ ! -e {directory}/down ] || {{ echo "the library is offline" >&2; exit 1; }}
+while [ "$1" = get ] && [ -e "{directory}/held-$2" ]; do sleep 0.1; done
+exec {script} "$@"
+"""
+
+
+def write_script(path, text):
+    path.write_text(text)
+    path.chmod(0o755)
+    return path
+
+
+class CommandBackend:
+    """The example script, behind a wrapper that records its calls and can fail or hold them."""
+
+    def __init__(self, directory):
+        self.directory = directory
+        (directory / "objects").mkdir(parents=True)
+        self.script = write_script(directory / "archive.sh", WRAPPER.format(directory=directory, script=EXAMPLE_SCRIPT))
+        self.options = {"archive_command": self.script}
+
+    def list_objects(self, node_name):
+        return sorted(path.name for path in (self.directory / "objects" / node_name).glob("[!.]*"))
+
+    def remove_object(self, node_name, name):
+        (self.directory / "objects" / node_name / name).unlink()
+
+    def count_volume_downloads(self):
+        calls = map(str.split, (self.directory / "calls").read_text().splitlines())
+        return sum(call[0] == "get" and call[1].endswith(".volume") for call in calls)
+
+    @contextlib.contextmanager
+    def _create_flags(self, *names):
+        for name in names:
+            (self.directory / name).touch()
+        yield
+        for name in names:
+            (self.directory / name).unlink()
+
+    def fail_all_calls(self):
+        return self._create_flags("down")
+
+    def hold_downloads(self, *names):
+        return self._create_flags(*(f"held-{name}" for name in names))
+
+
+@contextlib.contextmanager
+def attach_backend(cluster, kind):
+    """Gives the stopped `cluster` a back end (command, minio or moto), to which it uploads each volume at once."""
+    directory = cluster.scratch_directory / kind
+    program_directory = cluster.binary_directory.with_name("s3-servers") / "bin"
+    with contextlib.ExitStack() as stack:
+        if kind == "command":
+            backend = CommandBackend(directory)
+        else:
+            backend = stack.enter_context(contextlib.closing(S3Backend(directory, kind, program_directory)))
+            backend.create_buckets()
+        cluster.options = {"archive_seal_delay": "0s"} | cluster.options | backend.options
+        yield backend
+
+
+def set_backend_keys(cluster, **values):
+    """Adds keys to each [nodes.archive] of the stopped `cluster`."""
+    path = cluster.directory / "firn.toml"
+    lines = "".join(f"{key} = {value}\n" for key, value in values.items())
+    path.write_text(path.read_text().replace("[nodes.archive]\n", f"[nodes.archive]\n{lines}"))

@@ -1,0 +1,157 @@
+#include "archive/archive_methods.h"
+#include "archive/spool/remote_store.h"
+#include "unit/archive/archive_cluster.h"
+
+namespace firn {
+namespace {
+
+ClusterConfig MakeBackendConfig() {
+  ClusterConfig config = ArchiveCluster::MakeConfig();
+  for (NodeConfig& node : config.nodes) {
+    if (node.role == kArchiveRole)
+      node.archive = {.kind = ArchiveBackendConfig::Kind::kCommand, .seal_delay = 2s, .cache_duration = 5s};
+  }
+  return config;
+}
+
+class SpoolTest : public testing::Test, public ArchiveCluster {
+ protected:
+  SpoolTest() : ArchiveCluster(MakeBackendConfig()) {}
+
+  sim::SimObjectStore& GetStore(size_t index = 0) { return nodes[index]->GetObjectStore(); }
+  std::string GetObjectName(uint64_t number) { return GetVolumeObjectName(GetLocation(kFirstNode, number).volume()); }
+
+  void ArchiveAndStore(ObjectSizes sizes) {
+    Archive(std::move(sizes));
+    world.RunFor(5s);
+    for (sim::Process* node : nodes) ASSERT_TRUE(node->GetDisk().ListAllFiles().empty());
+  }
+
+  // Repeats the read during its recall.
+  ErrorCode RecallAndRead(uint64_t number, Duration timeout = 30s) {
+    const TimePoint deadline = world.GetNow() + timeout;
+    while (true) {
+      const ErrorCode code = Read(kFirstNode, {number});
+      if (code != pb::UNAVAILABLE || world.GetNow() >= deadline) return code;
+      world.RunFor(1s);
+    }
+  }
+
+  void ExpectNoBadCopies() {
+    for (NodeId node : {kFirstNode, kSecondNode}) EXPECT_EQ(GetNodeStatus(node).bad_copies_found(), 0);
+  }
+};
+
+TEST_F(SpoolTest, VolumeStaysInTheSpoolUntilItsUploadIsVerified) {
+  GetStore().GetConditions().corrupt_transfer_probability = 1;
+  Archive(MakeObjects(1, 3, 1000));
+  world.RunFor(5min);
+  EXPECT_GT(GetNodeStatus(kFirstNode).spooled_bytes(), 3000);
+  EXPECT_TRUE(GetNodeStatus(kFirstNode).has_storage_error());
+  EXPECT_EQ(Read(kFirstNode, {1, 2, 3}), pb::OK);
+  GetStore().GetConditions() = {};
+  world.RunFor(1min);
+  EXPECT_EQ(GetNodeStatus(kFirstNode).spooled_bytes(), 0);
+  EXPECT_EQ(RecallAndRead(2), pb::OK);
+}
+
+TEST_F(SpoolTest, NoFaultOfTheBackendMakesACopyBad) {
+  ArchiveAndStore({{1, 1000}});
+  const std::vector<sim::BackendConditions> faults = {{.is_down = true},
+                                                      {.looks_empty = true},
+                                                      {.short_transfer_probability = 1},
+                                                      {.corrupt_transfer_probability = 1},
+                                                      {.false_absence_probability = 1},
+                                                      {.returns_zeros = true}};
+  for (const sim::BackendConditions& fault : faults) {
+    GetStore(0).GetConditions() = GetStore(1).GetConditions() = fault;
+    EXPECT_EQ(RecallAndRead(1, 2min), pb::UNAVAILABLE);
+    EXPECT_FALSE(IsCopyLost(Confirm(kFirstNode, 1)));
+    ExpectNoBadCopies();
+  }
+  GetStore().GetConditions() = {};
+  EXPECT_EQ(RecallAndRead(1), pb::OK);
+}
+
+TEST_F(SpoolTest, ConfirmationNoticesALostOrTruncatedObjectAtOnce) {
+  ArchiveAndStore({{1, 1000}});
+  ArchiveAndStore({{2, 1000}});
+  GetStore().GetObjects().erase(GetObjectName(1));
+  GetStore().GetObjects().at(GetObjectName(2)).resize(10);
+  for (uint64_t number : {1, 2}) EXPECT_EQ(Confirm(kFirstNode, number), pb::CORRUPTED);
+  world.RunFor(1min);
+  for (uint64_t number : {1, 2}) EXPECT_EQ(RecallAndRead(number), pb::OK);
+}
+
+TEST_F(SpoolTest, DamagedObjectCostsOnlyTheDamagedCopy) {
+  ArchiveAndStore(MakeObjects(1, 3, 1000));
+  std::string& object = GetStore().GetObjects().at(GetObjectName(2));
+  object[object.find(MakeContent(2, 16))] ^= 1;
+  EXPECT_EQ(RecallAndRead(1), pb::OK);
+  world.RunFor(3min);
+  EXPECT_EQ(GetNodeStatus(kFirstNode).copies_repaired(), 1);
+  for (uint64_t number : {1, 2, 3}) EXPECT_EQ(RecallAndRead(number), pb::OK);
+}
+
+TEST_F(SpoolTest, RecallOfHoursHoldsNoDrive) {
+  for (uint64_t number = 1; number <= 4; ++number) ArchiveAndStore({{number, 1000}});
+  for (uint64_t number = 1; number <= 3; ++number) {
+    GetStore().GetConditions().held_names.insert(GetObjectName(number));
+    EXPECT_EQ(Read(kFirstNode, {number}), pb::UNAVAILABLE);
+  }
+  world.RunFor(3h);
+  EXPECT_EQ(GetNodeStatus(kFirstNode).pending_recalls(), 3);
+  EXPECT_EQ(RecallAndRead(4, 2s), pb::OK);
+  GetStore().GetConditions() = {};
+  EXPECT_EQ(RecallAndRead(1, 2s), pb::OK);
+}
+
+TEST_F(SpoolTest, WipedNodeReadsTheIndexesAndRecallsOnlyAVolumeWithoutOne) {
+  ArchiveAndStore(MakeObjects(1, 1000, 10));
+  ArchiveAndStore({{2001, 1000}});
+  ArchiveAndStore({{2002, 1000}});
+  GetStore().GetObjects().at(GetIndexObjectName(GetLocation(kFirstNode, 2001).volume())).resize(20);
+  GetStore().GetObjects().erase(GetIndexObjectName(GetLocation(kFirstNode, 2002).volume()));
+  GetStore().GetConditions().held_names = {GetObjectName(1)};
+  nodes[1]->Pause();
+  RestartWithImage(*nodes[0], {});
+  world.RunFor(1min);
+  EXPECT_EQ(GetNodeStatus(kFirstNode).copy_count(), 1002);
+  EXPECT_EQ(GetNodeStatus(kFirstNode).uploads_completed(), 2);
+  GetStore().GetConditions() = {};
+  for (uint64_t number : {1000, 2001, 2002}) EXPECT_EQ(RecallAndRead(number), pb::OK);
+}
+
+TEST_F(SpoolTest, RolledBackSpoolDoesNotReplaceTheStoredVolume) {
+  Archive({{1, 1000}});
+  const sim::DiskImage image = nodes[0]->GetDisk().TakeImage();
+  ArchiveAndStore({{2, 1000}});
+  ASSERT_EQ(GetObjectName(1), GetObjectName(2));
+  nodes[1]->Pause();
+  GetStore().GetConditions().is_down = true;
+  RestartWithImage(*nodes[0], image);
+  world.RunFor(1min);
+  EXPECT_EQ(Confirm(kFirstNode, 2), pb::UNAVAILABLE);
+  GetStore().GetConditions() = {};
+  world.RunFor(1min);
+  EXPECT_EQ(RecallAndRead(2), pb::OK);
+}
+
+TEST_F(SpoolTest, RetiredVolumeIsRemovedOnlyOnceItsCopiesAreStoredAgain) {
+  ArchiveAndStore({{1, 1000}});
+  const std::string name = GetObjectName(1);
+  ASSERT_EQ(RecallAndRead(1), pb::OK);
+  GetStore().GetConditions().corrupt_transfer_probability = 1;
+  pb::RepackVolumesRequest request;
+  request.set_retired_volume(GetLocation(kFirstNode, 1).volume());
+  ASSERT_TRUE(world.Run(CallNode(world.GetNetwork(), {kFirstNode}, methods::kRepackVolumes, request, 1s)).ok());
+  world.RunFor(2min);
+  ASSERT_NE(GetObjectName(1), name);
+  EXPECT_TRUE(GetStore().GetObjects().contains(name));
+  GetStore().GetConditions() = {};
+  world.RunFor(1min);
+  EXPECT_FALSE(GetStore().GetObjects().contains(name));
+}
+
+}  // namespace
+}  // namespace firn
