@@ -5,7 +5,7 @@ import os
 import pytest
 
 from support.files import MIB, assert_same_bytes, write_file
-from support.marks import expect_failure, requires_root
+from support.marks import requires_root
 from support.partition import create_network_namespace, get_port, slow_down_packets
 from support.waiting import call_within, wait_until
 
@@ -77,15 +77,16 @@ def test_archive_ends_behind_a_narrow_link_to_the_archive_nodes(cluster):
     assert cluster.get_state(path)["archived"]
 
 
-@expect_failure("a restore that saturates the archive nodes' link keeps starting again", strict=False)
 def test_restore_ends_behind_a_narrow_link_from_the_archive_nodes(cluster):
     path = cluster.mounts[0] / "file"
     content = cluster.create_released_file(path.name, 12 * MIB)
+    read_bytes = cluster.get_status()["archive"]["bytes_read"]
     with limit_bandwidth(cluster, "sport", cluster.list_processes("archive"), 6e6):
         cluster.run_firn("hsm", "restore", path)
         wait_until_request_ends(cluster, path)
     assert not cluster.get_state(path)["released"]
     assert_same_bytes(path.read_bytes(), content)
+    assert cluster.get_status()["archive"]["bytes_read"] - read_bytes < 13 * MIB
 
 
 def test_chunk_that_takes_longer_than_a_request_is_stored(cluster):

@@ -126,10 +126,12 @@ void DriveScheduler::HandlePoll(NodeId mover, const pb::PollAssignmentsRequest& 
   }
 }
 
-void DriveScheduler::HandleNodeStatus(NodeId node, bool is_reachable, std::set<uint64_t> mounted_volumes) {
+void DriveScheduler::HandleNodeStatus(NodeId node, bool is_reachable, std::set<uint64_t> mounted_volumes,
+                                      TimePoint request_time) {
   const bool was_reachable = std::exchange(nodes_[node].is_reachable, is_reachable);
   nodes_[node].mounted_volumes = std::move(mounted_volumes);
-  if (!is_reachable) return AbortAssignments(node);
+  // A restore can fill a narrow link, and so delay this answer. Its mover gives up a drive that makes no progress.
+  if (!is_reachable) return AbortAssignments(node, request_time);
   // This node may be able to do what had to be given to a stalled one.
   for (const auto& [id, other] : nodes_) {
     if (other.is_stalled && !was_reachable) AbortAssignments(id);
@@ -151,8 +153,9 @@ void DriveScheduler::HandleNodeActivity(NodeId node, const pb::ArchiveNodeStatus
   }
 }
 
-void DriveScheduler::AbortAssignments(NodeId node) {
+void DriveScheduler::AbortAssignments(NodeId node, TimePoint min_restore_start_time) {
   for (auto& [id, assignment] : assignments_) {
+    if (assignment.message.has_restore_volume() && assignment.start_time < min_restore_start_time) continue;
     if (std::ranges::count(assignment.message.nodes(), node) > 0) assignment.message.set_state(pb::ASSIGNMENT_ABORTED);
   }
 }
@@ -526,6 +529,7 @@ void DriveScheduler::Start(pb::Assignment message, Rank rank, const Usage& usage
   const Rank regular_rank = message.has_archive_shard() ? Rank::kArchive : Rank::kRestore;
   Assignment& assignment = assignments_[message.id()];
   assignment = {std::move(message), mover, std::max(rank, regular_rank)};
+  assignment.start_time = now;
   const auto max_size = usage.max_bulk_sizes.find(assignment.message.restore_volume());
   assignment.preemption_time = now + (max_size == usage.max_bulk_sizes.end() ? 0s : GetTransferTime(max_size->second));
   // A preemption would not end the restores of blocked readers.

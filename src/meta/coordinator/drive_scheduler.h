@@ -31,7 +31,9 @@ class DriveScheduler {
 
   void HandleReport(pb::DemandReport report, TimePoint now);
   void HandlePoll(NodeId mover, const pb::PollAssignmentsRequest& request, TimePoint now);
-  void HandleNodeStatus(NodeId node, bool is_reachable, std::set<uint64_t> mounted_volumes);
+  // The status was requested at `request_time`. An unreachable node keeps the restores that began before it.
+  void HandleNodeStatus(NodeId node, bool is_reachable, std::set<uint64_t> mounted_volumes,
+                        TimePoint request_time = TimePoint());
   void HandleNodeSpace(NodeId node, uint64_t available_bytes) { nodes_[node].available_bytes = available_bytes; }
   // Takes the state of the node's disk, and the volumes that are being appended to, from `status`.
   void HandleNodeActivity(NodeId node, const pb::ArchiveNodeStatus& status);
@@ -78,6 +80,7 @@ class DriveScheduler {
     TimePoint preemption_time;
     TimePoint reader_share_end;            // Until then it counts toward the readers' share of the drives.
     std::optional<TimePoint> ending_time;  // Since when it has not been running.
+    TimePoint start_time;
   };
   struct Report {
     pb::DemandReport message;
@@ -133,7 +136,8 @@ class DriveScheduler {
   static void Commit(const pb::Assignment& assignment, int delta, Usage& usage);
 
   void DropSilentPeers(TimePoint now);
-  void AbortAssignments(NodeId node);
+  // Spares the restores that began before `min_restore_start_time`.
+  void AbortAssignments(NodeId node, TimePoint min_restore_start_time = TimePoint());
   void DrainAssignments(TimePoint now);
   void AbortArchivesToLeavingNodes();
   void AbortAssignmentsOnSlowRoutes(TimePoint now);

@@ -116,6 +116,7 @@ Task<> SchedulerService::RunScheduler() {
 Task<> SchedulerService::MonitorNode(NodeId node) {
   while (FindNode(maps_.GetMap(), node)->state() != pb::NODE_REMOVED) {
     while (!scheduler_.HasWork()) co_await input_changed_.Wait();
+    const TimePoint request_time = GetNow();
     const Result<pb::ArchiveNodeStatus> status = co_await archive_.GetNodeStatus(node, kNodeStatusTimeout);
     std::set<uint64_t> mounted_volumes;
     if (status.ok()) {
@@ -124,7 +125,7 @@ Task<> SchedulerService::MonitorNode(NodeId node) {
       if (status->total_bytes() != 0) scheduler_.HandleNodeSpace(node, status->available_bytes());
       scheduler_.HandleNodeActivity(node, *status);
     }
-    scheduler_.HandleNodeStatus(node, status.ok(), std::move(mounted_volumes));
+    scheduler_.HandleNodeStatus(node, status.ok(), std::move(mounted_volumes), request_time);
     RequestScheduling();
     co_await Sleep(kNodeStatusInterval);
   }

@@ -167,6 +167,16 @@ TEST_F(DriveSchedulerTest, UnreachableNodeLosesItsVolumesToTheOther) {
   for (const pb::Assignment& assignment : poll.assignments()) EXPECT_EQ(assignment.nodes(0), kSecondNode);
 }
 
+TEST_F(DriveSchedulerTest, UnreachableNodeKeepsTheRestoresThatMayHaveDelayedItsStatus) {
+  AddRestores(1);
+  AddRestores(2);
+  Schedule();
+  scheduler.HandleNodeStatus(kFirstNode, false, {}, now + 1ms);
+  Schedule();
+  EXPECT_EQ(EndAssignments(pb::ASSIGNMENT_ABORTED), 0);
+  EXPECT_EQ(ListVolumes(), (std::multiset<uint64_t>{1, 2}));
+}
+
 TEST_F(DriveSchedulerTest, NewSchedulerAdoptsRunningAssignments) {
   OccupyAllDrives();
   DriveScheduler successor(MakeConfig());
