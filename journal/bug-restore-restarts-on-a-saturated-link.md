@@ -1,6 +1,6 @@
 # A restore that saturates the archive nodes' link keeps starting again
 
-**Not fixed.** **Found by** CI, in `test_restore_ends_behind_a_narrow_link_from_the_archive_nodes`.
+**Found by** CI, in `test_restore_ends_behind_a_narrow_link_from_the_archive_nodes`.
 
 **Symptom.** A restore of 12 MiB at 6 Mbit/s needs 17 s. Of 30 runs of the test, 22 took 19 s, 6 took 36 s, and 2 did not end within 60 s.
 
@@ -15,4 +15,12 @@ Probably the responses overflow the link's queue: `Connection::Transmit` applies
 show only that the coordinator judged the mover's routes to both archive nodes as slow, which may be a third cause. Applying `SendLimiter` to
 archive nodes made it worse, with 26 failures in 60 runs, and was undone.
 
-**Test.** The test is unchanged, and is expected to fail at times.
+**The first abort was in no log.** Counting the archive's `bytes_read` showed a restart in 6 of 12 runs, some without any warning. The scheduler aborts a node's assignments
+when its status request takes 2 s. The aborted attempt's responses then stayed on the link, and the `TIMED_OUT` assignments were waiting behind them: an effect, not a cause.
+
+**Fix.** A failed status request spares the restores that began before it was sent. Their movers count timeouts from the last byte received, and give up a
+silent node by themselves. Then 15 of 15 runs read the file once.
+
+**Cost.** A running restore leaves a paused node after the drive lease's 3 s instead of 2 s. The link's queue still fills, so a leader may still resign meanwhile.
+
+**Test.** That one, which now also asserts that the copy is read once.

@@ -51,6 +51,39 @@ TEST_F(SpaceAllocatorTest, WaitsForTheFirstReportsOnlyUntilTheirTimeout) {
   EXPECT_TRUE(allocator.HandleReport(reports[1], kShardCount, now + SpaceAllocator::kReportTimeout).ok());
 }
 
+TEST_F(SpaceAllocatorTest, WriteLimitsCoverWholeCommitsWithinTheCapacity) {
+  for (ShardId shard : {1, 2}) reports[shard].add_waiting_write_sizes(600);
+  reports[1].add_waiting_write_sizes(100);
+  ExchangeReports();
+  EXPECT_GE(directives[2].write_limit(), 600);
+  EXPECT_GE(directives[1].write_limit(), 100);
+  EXPECT_LE(directives[1].write_limit() + directives[2].write_limit(), 1000);
+
+  // A limit counts until its shard has confirmed a lower one.
+  reports[2].clear_waiting_write_sizes();
+  reports[2].set_write_limit(600);
+  ExchangeReports();
+  EXPECT_LE(directives[1].write_limit(), 400);
+  reports[2].set_write_limit(directives[2].write_limit());
+  ExchangeReports();
+  ExchangeReports();
+  EXPECT_GE(directives[1].write_limit(), 700);
+}
+
+TEST_F(SpaceAllocatorTest, SmallFilesAreReleasedOnlyWhileLargeOnesCannotReachTheHighWatermark) {
+  for (ShardId shard : {1, 2}) AddCandidates(shard, {}, 0);
+  reports[1].set_used_bytes(900);
+  reports[1].set_expected_freeable_bytes(50);
+  ExchangeReports();
+  EXPECT_FALSE(directives[1].releases_small_files());
+  reports[1].set_expected_freeable_bytes(49);
+  ExchangeReports();
+  EXPECT_TRUE(directives[1].releases_small_files());
+  reports[1].set_used_bytes(850);
+  ExchangeReports();
+  EXPECT_FALSE(directives[1].releases_small_files());
+}
+
 TEST_F(SpaceAllocatorTest, CutoffCoversTheOldestFilesOfAllShardsDownToTheLowWatermark) {
   reports[1].set_used_bytes(600);
   reports[2].set_used_bytes(300);

@@ -204,9 +204,12 @@ TEST_F(HsmTransitionsTest, RedundantRequestsJoinOrNeedNoAction) {
 
 TEST_F(HsmTransitionsTest, ReadAccessAllowsOnlyRestores) {
   ArchiveAndRelease();
+  EXPECT_EQ(Request(pb::HSM_RESTORE, 1001).error(), pb::OK);
   for (pb::HsmVerb verb : {pb::HSM_ARCHIVE, pb::HSM_RELEASE, pb::HSM_CANCEL}) {
     EXPECT_EQ(Request(verb, 1000).error(), pb::ACCESS_DENIED);
   }
+  EXPECT_EQ(Request(pb::HSM_CANCEL, 1001).error(), pb::OK);
+  EXPECT_EQ(GetCounters().actions_queued(), 0);
   EXPECT_EQ(Request(pb::HSM_RESTORE, 1000).error(), pb::OK);
 
   pb::Command command = MakeHsmRequest(pb::HSM_RESTORE, 1000);
