@@ -21,9 +21,11 @@ until the mount has caught up.
 would return before other mounts could see the stores.
 
 **Still open.** The reply waits at most 5 s, and not for a slow mount or for one whose own change of the file is waiting for others.
-If a mapping stores between another mount's truncation and its extension, the size is sometimes too small for up to 50 ms, which gives SIGBUS. A trace showed the mount's
-resize running until its dirty page was written back, and the raise of the size queued behind it. The mount reported that as outdated, but got no page query, and the append returned. From reading, the writeback
-waits for the append's reservation, and `WaitForOutdatedPages` skips such a session to avoid a cycle. No fix for that was built. Giving the announced size to a running resize was built, did not help, and was removed.
+
+**A store between a truncation and an extension** gave SIGBUS for up to 50 ms. The mount's resize ran until its dirty page was written back, and the raise of the size queued
+behind it. The first guess, from reading, was that the writeback waited for the append's reservation. Giving the announced size to a running resize was built, and did not help.
+A trace of the shard then showed no reservation: the writeback's own reply was waiting for a third mount's pages, so the append skipped that session to avoid a cycle.
+Now an extension has priority. It skips only sessions with a delayed extension, and other changes stop waiting for a session that has one.
 
 **Cost.** One or two more invalidations for each range, on mounts that have the file open with `O_RDWR` and have cached pages. A write waits for the writeback of
 other mounts' dirty pages that it changes or extends.

@@ -7,7 +7,7 @@ import time
 
 import pytest
 
-from support.marks import expect_failure, requires_root
+from support.marks import requires_root
 from support.waiting import start_call
 
 pytestmark = pytest.mark.cluster_options(shards=1, mounts=3)
@@ -93,7 +93,6 @@ def test_untraceable_store_follows_a_truncation_of_a_rewritten_file(stopped_clus
     run_program(STORE_AFTER_TRUNCATION, *stopped_cluster.mounts)
 
 
-@expect_failure("a store between another mount's truncation and extension hides the new bytes", strict=False)
 def test_extension_is_visible_after_a_store_to_a_truncated_file(cluster):
     run_program(REPLAY_CALLS, RECORDED_CALLS, *cluster.mounts)
 

@@ -30,7 +30,7 @@ class MutationService {
   Result<std::optional<TimePoint>> CheckTruncationByPath(const pb::MutateCommand& command, TimePoint start_time);
   void RecordAppendAsRead(uint64_t session_id, Fid fid);
   Task<Result<LeaderCore::Applied>> ExecuteWritePart(pb::Command& command, uint32_t age_ms);
-  Task<> WaitForOutdatedPages(uint64_t session_id, Fid fid, TimePoint deadline);
+  Task<> WaitForOutdatedPages(uint64_t session_id, Fid fid, bool is_extension, TimePoint deadline);
   Task<Result<LeaderCore::Applied>> Execute(pb::Command& command, uint32_t age_ms);
   Result<Plan> MakePlan(const pb::MutateCommand& command) const;
 
@@ -51,7 +51,8 @@ class MutationService {
   bool is_disk_accepting_inline_data_ = false;
   // The file and the session of each change that waits in RecallAndExecute, and in WaitForOutdatedPages.
   std::multiset<std::pair<Fid, uint64_t>> blocked_changes_;
-  std::multiset<std::pair<Fid, uint64_t>> delayed_replies_;
+  std::multiset<std::pair<Fid, uint64_t>> delayed_replies_;  // Without the extensions.
+  std::multiset<std::pair<Fid, uint64_t>> delayed_extensions_;
   TaskScope tasks_;
 };
 
