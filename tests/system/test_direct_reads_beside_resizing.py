@@ -8,7 +8,6 @@ import pytest
 
 from support.errors import get_errno
 from support.files import append_bytes
-from support.marks import expect_failure
 from support.timed_calls import time_calls
 
 MAPPING_SIZE = 300_000
@@ -29,7 +28,6 @@ while time.monotonic() < end_time:
 
 
 @pytest.mark.cluster_options(meta_nodes=1, data_nodes=1, movers=1, shards=1)
-@expect_failure("an O_DIRECT read into a mapping gives EFAULT or is short beside appends and truncations", strict=False)
 def test_direct_read_fills_a_mapping_beside_appends_and_truncations(cluster):
     local, remote = cluster.mounts
     for name in ("source", "output"):

@@ -40,7 +40,7 @@ Task<bool> FaultSuspender::StopThread(pid_t thread, std::optional<FileHandle> fi
   if (!(allows_faults && call.number == SystemCall::kNone) && !IsRestartable(call)) co_return false;
   // The request is then a read-ahead of one page. Its failure has no effect, and the thread may be in unrelated code.
   if (allows_faults && co_await RunBlocking([thread] { return IsOutsideFuse(thread); })) co_return true;
-  co_return co_await StartTracing(thread, file, call, HasFailedInPageFill);
+  co_return co_await StartTracing(thread, file, call, file ? HasFailedInPageFill : MayHaveEndedAtPageFill);
 }
 
 Task<bool> FaultSuspender::RestartPathWalk(pid_t thread) {

@@ -7,6 +7,9 @@
 #include <sys/user.h>
 
 #include <algorithm>
+#include <filesystem>
+
+#include <fmt/core.h>
 
 namespace firn {
 namespace {
@@ -85,6 +88,14 @@ bool IsRead(const SystemCall& call) {
   return std::ranges::find(kNumbers, call.number) != kNumbers.end();
 }
 
+// Unlike a socket or a device, a file loses no data if a read of it fails or is repeated.
+bool IsReadOfFile(pid_t thread, const SystemCall& call) {
+  std::error_code error;
+  const std::string path = std::filesystem::read_symlink(
+      fmt::format("/proc/{0}/task/{0}/fd/{1}", thread, call.arguments[0] & UINT32_MAX), error);
+  return IsRead(call) && path.starts_with('/') && !path.starts_with("/dev/") && !path.starts_with("/proc/");
+}
+
 // An overlay copies a lower file up within these.
 bool MayCopyUp(const SystemCall& call) {
 #ifdef SYS_open
@@ -106,10 +117,16 @@ bool IsRestartable(const SystemCall& call) {
   return kCanRestart && (IsRead(call) || MayCopyUp(call) || std::ranges::find(kNumbers, call.number) != kNumbers.end());
 }
 
-// A read that fails with EFAULT may have consumed a datagram.
 bool HasFailedInPageFill(pid_t thread, const SystemCall& call) {
   const int64_t error_number = ReadCallError(thread, call);
-  return error_number == EINVAL || error_number == ESTALE || (error_number == EFAULT && !IsRead(call));
+  return error_number == EINVAL || error_number == ESTALE ||
+         (error_number == EFAULT && (!IsRead(call) || IsReadOfFile(thread, call)));
+}
+
+bool MayHaveEndedAtPageFill(pid_t thread, const SystemCall& call) {
+  const bool has_offset = call.number != SYS_read && call.number != SYS_readv && call.arguments[3] != UINT64_MAX;
+  return HasFailedInPageFill(thread, call) ||
+         (has_offset && ReadCallError(thread, call) < 0 && IsReadOfFile(thread, call));
 }
 
 bool IsRestartableAfterLookup(const SystemCall& call) {

@@ -10,9 +10,11 @@ namespace firn {
 // or is lseek. False on processors other than x86-64 and ARM64.
 bool IsRestartable(const SystemCall& call);
 
-// Whether `call` has returned the error that a failed page fill causes: EINVAL, ESTALE, or EFAULT for its source
+// Whether `call` has returned the error that a failed page fill causes: EINVAL, ESTALE, or EFAULT for its
 // buffer.
 bool HasFailedInPageFill(pid_t thread, const SystemCall& call);
+// The same, or it has read some bytes at an explicit offset of a file, which it can do again.
+bool MayHaveEndedAtPageFill(pid_t thread, const SystemCall& call);
 // Whether `call` has no effect if one of its lookups fails, and its thread can be traced meanwhile.
 bool IsRestartableAfterLookup(const SystemCall& call);
 // Whether `call` has returned ENOMEM.

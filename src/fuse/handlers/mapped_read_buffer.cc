@@ -7,6 +7,7 @@
 #include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
 
+#include "common/limits.h"
 #include "fuse/callers/shared_mappings.h"
 #include "fuse/callers/submissions.h"
 #include "fuse/callers/thread_memory.h"
@@ -69,9 +70,13 @@ std::vector<iovec> FindDestination(pid_t thread, const SystemCall& call, Fid sou
 bool StoreSegment(pid_t thread, const iovec& segment, char* bytes) {
   const iovec local = {bytes, segment.iov_len};
   const ThreadBuffer buffer(thread, std::bit_cast<uintptr_t>(segment.iov_base), segment.iov_len, /*is_vector=*/false);
-  for (int attempt = 0; attempt < kMaxStoreAttempts; ++attempt) {
-    if (std::cmp_not_equal(process_vm_writev(thread, &local, 1, &segment, 1, 0), segment.iov_len)) break;
-    if (buffer.HasBytes(0, {bytes, segment.iov_len})) return true;
+  // A page fill fails if it must give way to a change of the size, and its repeat then succeeds.
+  const auto deadline = std::chrono::steady_clock::now() + kRequestTimeout;
+  for (int attempt = 0; attempt < kMaxStoreAttempts && std::chrono::steady_clock::now() < deadline; ++attempt) {
+    if (std::cmp_equal(process_vm_writev(thread, &local, 1, &segment, 1, 0), segment.iov_len) &&
+        buffer.HasBytes(0, {bytes, segment.iov_len})) {
+      return true;
+    }
   }
   errno = EFAULT;
   return false;
