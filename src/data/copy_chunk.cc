@@ -1,6 +1,7 @@
 #include "data/copy_chunk.h"
 
 #include <algorithm>
+#include <array>
 
 #include "common/checksum.h"
 #include "common/coding.h"
@@ -8,16 +9,24 @@
 namespace firn {
 namespace {
 
-// The low bits of a copy chunk's nonce. They spare a listing the reads of other chunks.
+// 16 bits of a copy chunk's nonce, which spare a listing the reads of other chunks. They are the high bits, because the
+// low ones select the placement group. Data directory versions before 4 had them in the low bits.
 constexpr uint64_t kNonceMarker = 0xc0b1;
 constexpr uint64_t kNonceMarkerMask = 0xffff;
+constexpr int kMarkerShift = 48;
+constexpr auto kStoredMarkerShifts = std::to_array({kMarkerShift, 0});
 
 // Bound the work for one response.
 constexpr size_t kMaxScannedCount = 8192;
 constexpr size_t kMaxTrailerCount = 64;
 constexpr size_t kScanPageSize = 8;
 
-uint64_t ComputeNonce(std::string_view trailer) { return (ComputeHash(trailer) & ~kNonceMarkerMask) | kNonceMarker; }
+uint64_t AddMarker(uint64_t hash, int shift) { return (hash & ~(kNonceMarkerMask << shift)) | (kNonceMarker << shift); }
+
+// With `nonce` itself as `hash`, tells whether it has a marker.
+bool IsNonceOf(uint64_t nonce, uint64_t hash) {
+  return std::ranges::any_of(kStoredMarkerShifts, [=](int shift) { return AddMarker(hash, shift) == nonce; });
+}
 
 Task<Result<pb::CopyChunkTrailer>> ReadTrailer(ChunkStore& store, ChunkId id, uint64_t chunk_length) {
   if (chunk_length <= sizeof(uint32_t)) co_return pb::NOT_FOUND;
@@ -30,7 +39,7 @@ Task<Result<pb::CopyChunkTrailer>> ReadTrailer(ChunkStore& store, ChunkId id, ui
   const Result<std::string> bytes = co_await store.Read(id, end - size, size);
   FIRN_CO_RETURN_IF_ERROR(bytes);
   pb::CopyChunkTrailer trailer;
-  if (ComputeNonce(*bytes) != id.nonce || !trailer.ParseFromString(*bytes)) co_return pb::NOT_FOUND;
+  if (!IsNonceOf(id.nonce, ComputeHash(*bytes)) || !trailer.ParseFromString(*bytes)) co_return pb::NOT_FOUND;
   co_return trailer;
 }
 
@@ -55,7 +64,7 @@ CopyChunk CopyChunkBuilder::TakeChunk(const pb::Attributes& attributes) {
   const std::string trailer = std::exchange(trailer_, {}).SerializeAsString();
   data_ += trailer;
   AppendBigEndian(data_, static_cast<uint32_t>(trailer.size()));
-  return {ComputeNonce(trailer), std::exchange(data_, {})};
+  return {AddMarker(ComputeHash(trailer), kMarkerShift), std::exchange(data_, {})};
 }
 
 Task<Result<pb::ListCopyChunksResponse>> ListCopyChunks(ChunkStore& store, const pb::ListCopyChunksRequest& request) {
@@ -69,7 +78,7 @@ Task<Result<pb::ListCopyChunksResponse>> ListCopyChunks(ChunkStore& store, const
     if (page.empty()) co_return response;
     cursor = page.back().id;
     for (const auto& [id, record] : page) {
-      if ((id.nonce & kNonceMarkerMask) != kNonceMarker || !std::ranges::binary_search(request.fids(), id.fid))
+      if (!IsNonceOf(id.nonce, id.nonce) || !std::ranges::binary_search(request.fids(), id.fid))
         continue;
       ++trailer_count;
       Result<pb::CopyChunkTrailer> trailer = co_await ReadTrailer(store, id, record.length());
