@@ -82,7 +82,12 @@ Status WaitForDrain(ClusterOperator& cluster, NodeId node) {
   const auto has_ended = [node](const pb::ClusterMap& map) {
     return !HoldsData(map, node) || FindNode(map, node)->state() == pb::NODE_ACTIVE;
   };
+  bool has_explained_retention = false;
   for (int failure_count = 0; !cluster.WaitForMap(has_ended, kDrainCheckInterval);) {
+    if (FindNode(*cluster.GetMap(), node)->retains_items() && !std::exchange(has_explained_retention, true)) {
+      std::cerr << "The node retains data from before a restore or a rollback, until purge_delay has passed or `firn "
+                   "backup confirm` has run. If it is gone for good, undrain it and drain it again.\n";
+    }
     const uint32_t role = FindNode(*cluster.GetMap(), node)->role();
     if (role != kArchiveRole && role != kDataRole) continue;
     Status status = role == kDataRole ? CheckLostChunks(cluster) : CheckStrandedObjects(cluster, node);
@@ -97,6 +102,8 @@ Status DrainNode(ClusterOperator& cluster, const NodeArguments& arguments) {
   FIRN_RETURN_IF_ERROR(found);
   const NodeId node = *found;
   FIRN_RETURN_IF_ERROR(cluster.SetNodeState(node, pb::NODE_DRAINING));
+  // From then on, the node's retention outlasts its death. It either reports or counts as dead within seconds.
+  cluster.WaitForMap([node](const pb::ClusterMap& map) { return FindNode(map, node)->drain_map_version() == 0; });
   if (arguments.waits) FIRN_RETURN_IF_ERROR(WaitForDrain(cluster, node));
   const SharedMap map = cluster.GetMap();
   if (FindNode(*map, node)->state() == pb::NODE_ACTIVE) return {pb::CANCELED, "the drain was undone"};

@@ -68,3 +68,18 @@ def test_drain_waits_for_the_quarantine_of_a_node_that_falls_silent(cluster, rol
     run_node_command(cluster, "undrain", name)
     run_node_command(cluster, "drain", name, "--wait")
     run_node_command(cluster, "remove", name)
+
+
+def test_drain_of_a_node_that_has_just_died_does_not_wait_for_its_quarantine(cluster):
+    write_file(cluster.mounts[0] / "earlier", KIB)
+    snapshot = save_metadata_disks(cluster, "old")
+    write_file(cluster.mounts[0] / "later", 100 * KIB)
+    accept_metadata_disks(cluster, snapshot)
+    nodes = cluster.list_processes("data")
+    wait_until(lambda: cluster.get_status()["data"]["quarantined_chunks"] >= len(nodes), "the quarantine")
+    cluster.run_firn("cluster", "add", "--dir", cluster.directory, "data")
+
+    cluster.kill(nodes[0])
+
+    run_node_command(cluster, "drain", nodes[0].name, "--wait")
+    run_node_command(cluster, "remove", nodes[0].name)

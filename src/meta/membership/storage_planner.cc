@@ -59,14 +59,19 @@ bool RetainsItems(const ClusterHealth& health, const pb::ClusterMap& map, const 
 }
 
 // A draining node counts as dead after a few seconds, which a restart takes too. So the map remembers its last report.
+// While drain_map_version is set, that report may be from a node that has died before its drain, and must not last.
 void RecordRetention(const ClusterHealth& health, pb::ClusterMap& map) {
   for (pb::MapNode& node : *map.mutable_nodes()) {
-    if (node.state() != pb::NODE_DRAINING || !HoldsData(map, node.id())) {
+    const bool is_dead = health.dead_nodes.contains(node.id());
+    if (node.state() != pb::NODE_DRAINING || !HoldsData(map, node.id()) || (is_dead && node.drain_map_version() != 0)) {
       node.clear_retains_items();
-    } else if (const pb::Heartbeat* heartbeat = health.FindHeartbeat(node.id())) {
+      node.clear_drain_map_version();
+    } else if (const pb::Heartbeat* heartbeat = is_dead ? nullptr : health.FindHeartbeat(node.id())) {
       // A shard may name the copies that have left the quarantine, so the other nodes must search for them again.
       if (node.retains_items() && !heartbeat->retains_items() && Contains(map.leaving_archive_nodes(), node.id()))
         map.set_archive_placement_version(map.version());
+      if (!node.retains_items() && heartbeat->retains_items()) node.set_drain_map_version(map.version());
+      if (heartbeat->map_version() >= node.drain_map_version()) node.clear_drain_map_version();
       node.set_retains_items(heartbeat->retains_items());
     }
   }
