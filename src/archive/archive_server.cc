@@ -53,7 +53,7 @@ class ArchiveServer final : public Service {
         store_(std::move(store)),
         router_(network, environment.config),
         history_(store_->GetCatalog().GetStore(), {.prefix = Catalog::kCopyPrefix, .index_multiplier = 2}, network,
-                 environment.config, [this] { quarantine_.StartRetention(); }),
+                 environment.config, [this](bool is_retaining) { quarantine_.SetRetention(is_retaining); }),
         quarantine_(
             store_->GetCatalog().GetStore(), environment.config.purge_delay,
             [this](ShardId shard, std::vector<ObjectId> ids) { return PurgeExpiredCopies(shard, std::move(ids)); }),

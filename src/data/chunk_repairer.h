@@ -26,6 +26,7 @@ class ChunkRepairer {
     if (queue_.Contains(id) && store_.HasIntactChunk(id)) Cancel(id);
   }
   void Cancel(const ChunkId& id) { queue_.Cancel(id); }
+  bool IsRepairing(const ChunkId& id) const { return chunks_in_progress_.contains(id); }
 
   // Backpressure for callers that schedule many chunks.
   bool IsFull() const;

@@ -35,12 +35,12 @@ class DataServer final : public Service {
       : store_(std::move(store)),
         router_(*environment.reactors.front().network, environment.config),
         history_(store_->GetIndexStore(), {.prefix = ChunkIndex::kChunkPrefix, .index_multiplier = 1},
-                 *environment.reactors.front().network, environment.config, [this] { quarantine_.StartRetention(); }),
+                 *environment.reactors.front().network, environment.config, [this](bool is_retaining) { quarantine_.SetRetention(is_retaining); }),
         quarantine_(
             store_->GetIndexStore(), environment.config.purge_delay,
             [this](ShardId shard, std::vector<ChunkId> ids) { return CollectExpiredChunks(shard, std::move(ids)); }),
         repairer_(*environment.reactors.front().network, environment.node, *store_, router_,
-                  [this](std::vector<ChunkWrite> writes) { return StoreChunks(std::move(writes)); }),
+                  [this](std::vector<ChunkWrite> writes) { return StoreChunks(std::move(writes), ChunkOrigin::kCopy); }),
         migrator_(*environment.reactors.front().network, environment.node, *store_, quarantine_,
                   router_.GetMapClient()),
         map_follower_(environment, stored_map_version,
@@ -49,7 +49,7 @@ class DataServer final : public Service {
         transfer_servers_(environment.reactors.size()),
         runner_(environment) {
     store_->SetBadChunkHandler([this](const ChunkId& id) { repairer_.Schedule(id, 0s); });
-    store_->SetReplayedChunkHandler([this](const ChunkId& id) { TrackChunk(id); });
+    store_->SetReplayedChunkHandler([this](const ChunkId& id) { TrackChunk(id, ChunkOrigin::kCopy); });
     tasks_.Spawn(FollowMap());
     server_.Register(methods::kFindChunks,
                      [this](const CallContext&, auto& request) { return migrator_.FindChunks(request); });
@@ -141,22 +141,22 @@ class DataServer final : public Service {
     }
     pending_write_bytes_ += size;
     const absl::Cleanup subtract = [this, size] { pending_write_bytes_ -= size; };
-    FIRN_CO_RETURN_IF_ERROR(co_await StoreChunks(std::move(writes)));
+    FIRN_CO_RETURN_IF_ERROR(co_await StoreChunks(std::move(writes), ChunkOrigin::kWriter));
     co_return pb::Empty();
   }
 
-  Task<Status> StoreChunks(std::vector<ChunkWrite> writes) {
+  Task<Status> StoreChunks(std::vector<ChunkWrite> writes, ChunkOrigin origin) {
     std::vector<ChunkId> ids(writes.size());
     std::ranges::transform(writes, ids.begin(), &ChunkWrite::id);
     const Status status = co_await store_->Write(std::move(writes));
-    for (const ChunkId& id : ids) TrackChunk(id);
+    for (const ChunkId& id : ids) TrackChunk(id, origin);
     co_return status;
   }
 
-  void TrackChunk(const ChunkId& id) {
+  void TrackChunk(const ChunkId& id, ChunkOrigin origin) {
     // A follower that is added later finds the chunk in its inventory.
     if (const size_t index = GetShard(id.fid) - kFirstShard; index < followers_.size())
-      followers_[index].TrackChunk(id);
+      followers_[index].TrackChunk(id, origin);
     migrator_.TrackChunk(id);
     repairer_.CancelIfIntact(id);
   }

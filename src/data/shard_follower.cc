@@ -1,7 +1,5 @@
 #include "data/shard_follower.h"
 
-#include <set>
-
 #include "data/data_methods.h"
 #include "storage/shard_calls.h"
 
@@ -27,7 +25,10 @@ ShardFollower::ShardFollower(ShardId shard, ShardRouter& router, ChunkStore& sto
   tasks_.Spawn(FollowRestarts());
 }
 
-void ShardFollower::TrackChunk(const ChunkId& id) { unconfirmed_.Schedule(id, GetNow() + kFenceDelay); }
+void ShardFollower::TrackChunk(const ChunkId& id, ChunkOrigin origin) {
+  unconfirmed_.Schedule(id, GetNow() + kFenceDelay);
+  if (origin == ChunkOrigin::kWriter) unreferenced_.insert(id);
+}
 
 bool ShardFollower::IsReconciling() const { return is_reconciling_ || GetNow() > caught_up_time_ + kMaxEventLag; }
 
@@ -48,6 +49,7 @@ Task<> ShardFollower::FollowRestarts() {
     }
     co_await history_.WaitForRestart(shard_, restart_count);
     unconfirmed_.Clear();
+    unreferenced_.clear();
   }
 }
 
@@ -60,6 +62,8 @@ Task<> ShardFollower::FollowEvents() {
     pb::ReadChunkEventsRequest request;
     request.set_sequence(record.has_next_chunk_event() ? record.next_chunk_event() : start.next_event_sequence());
     TaskScope reconciliation;
+    std::optional<TaskScope> quarantine_check;
+    uint64_t branch = record.position().branch();
     while (true) {
       // The events that this node has missed come first, because they explain most of what the inventory would find.
       if (reconciliation.GetTaskCount() == 0 && request.sequence() >= start.next_event_sequence()) {
@@ -71,7 +75,12 @@ Task<> ShardFollower::FollowEvents() {
       if (!record.has_next_chunk_event() || record.next_chunk_event() != response.next_sequence()) {
         history_.UpdateRecord(shard_, [&](auto& updated) { updated.set_next_chunk_event(response.next_sequence()); });
       }
+      if (response.is_trimmed()) unreferenced_.clear();
+      events_applied_.NotifyAll();
       if (response.is_trimmed()) break;
+      // Another replica may name what the last leader did not.
+      if (std::exchange(branch, response.position().branch()) != branch)
+        quarantine_check.emplace().Spawn(CheckQuarantinedChunks());
       request.set_sequence(response.next_sequence());
       if (response.events_size() < kMaxBatchSize) caught_up_time_ = GetNow();
       if (response.events_size() < kFullPageSize) co_await Sleep(kEventPollInterval);
@@ -86,7 +95,10 @@ void ShardFollower::ApplyEvents(const pb::ReadChunkEventsResponse& response) {
   for (const pb::ChunkEvent& event : response.events()) {
     const ChunkId id = ChunkId::FromProto(event.chunk());
     unconfirmed_.Cancel(id);
+    unreferenced_.erase(id);
     if (event.is_removed()) {
+      // The repair may store the chunk after this.
+      if (repairer_.IsRepairing(id)) TrackChunk(id, ChunkOrigin::kWriter);
       repairer_.Cancel(id);
       removed_chunks.insert(id);
       continue;
@@ -119,13 +131,18 @@ Task<> ShardFollower::RunCollection() {
 Task<> ShardFollower::CheckChunks(std::vector<ChunkId> ids, CheckKind kind) {
   const uint64_t restart_count = history_.GetRestartCount(shard_);
   pb::CheckChunksRequest request;
-  request.set_fence(kind != CheckKind::kInventory);
+  request.set_fence(kind == CheckKind::kUnconfirmed || kind == CheckKind::kExpired);
   for (const ChunkId& id : ids) *request.add_chunks() = id.ToProto();
   const pb::CheckChunksResponse response =
       co_await CallUntilConfirmed(router_, history_, shard_, methods::kCheckChunks, request);
+  // The events before the verdicts may add or remove these chunks.
+  while (restart_count == history_.GetRestartCount(shard_) &&
+         history_.GetRecord(shard_).next_chunk_event() < response.next_event_sequence()) {
+    co_await events_applied_.Wait(GetNow() + kLongPollDuration);
+  }
   if (restart_count != history_.GetRestartCount(shard_)) co_return;  // The next inventory finds these chunks.
   const pb::HistoryRecord& record = history_.GetRecord(shard_);
-  const bool may_be_lost =
+  const bool follows_cold_start =
       kind == CheckKind::kInventory && record.inventoried_cold_branch() != record.position().cold_branch();
   std::vector<ChunkId> live_ids;
   std::vector<ChunkId> unexplained_ids;
@@ -134,23 +151,45 @@ Task<> ShardFollower::CheckChunks(std::vector<ChunkId> ids, CheckKind kind) {
     const ChunkId& id = ids[index];
     const pb::Verdict verdict = GetVerdict(response, index);
     if (verdict == pb::VERDICT_LIVE) {
+      unreferenced_.erase(id);
       live_ids.push_back(id);
-    } else if (may_be_lost && !unconfirmed_.Contains(id)) {
-      if (store_.HasChunk(id)) unexplained_ids.push_back(id);
-    } else if (kind != CheckKind::kExpired && quarantine_.Contains(id)) {
-      continue;
+    } else if (kind == CheckKind::kExpired) {
+      if (verdict == pb::VERDICT_GARBAGE) garbage_ids.push_back(id);
+    } else if (quarantine_.Contains(id)) {
+      unreferenced_.erase(id);
+    } else if (!unreferenced_.contains(id)) {
+      if (!store_.HasChunk(id)) continue;
+      // The writer of a pending chunk may still commit it, unless that commit is lost in a rollback.
+      if (verdict == pb::VERDICT_GARBAGE || (follows_cold_start && !unconfirmed_.Contains(id))) {
+        unexplained_ids.push_back(id);
+      } else if (!unconfirmed_.Contains(id)) {
+        TrackChunk(id, ChunkOrigin::kCopy);
+      }
     } else if (verdict == pb::VERDICT_GARBAGE) {
-      repairer_.Cancel(id);
       garbage_ids.push_back(id);
     } else if (!unconfirmed_.Contains(id)) {
-      TrackChunk(id);
+      TrackChunk(id, ChunkOrigin::kWriter);
     }
+  }
+  for (const ChunkId& id : garbage_ids) {
+    repairer_.Cancel(id);
+    unreferenced_.erase(id);
   }
   quarantine_.Add(unexplained_ids);
   quarantine_.Release(live_ids);
   RemoveChunks(garbage_ids);
   if (kind == CheckKind::kExpired && !garbage_ids.empty()) {
     spdlog::warn("deleted {} chunks of shard {} whose quarantine has ended", garbage_ids.size(), shard_);
+  }
+}
+
+Task<> ShardFollower::CheckQuarantinedChunks() {
+  for (ChunkId cursor{.fid = MakeFid(shard_, 0)};;) {
+    const std::vector<ChunkId> ids = quarantine_.ListItems(cursor, kInventoryPageSize);
+    if (ids.empty()) co_return;
+    co_await CheckChunks(ids, CheckKind::kQuarantined);
+    co_await pacer_.ThrottleScan(std::ssize(ids));
+    cursor = ids.back();
   }
 }
 

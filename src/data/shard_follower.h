@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "cluster/shard_router.h"
@@ -13,8 +14,14 @@
 
 namespace firn {
 
-// Keeps this node's chunks of one shard equal to those that the shard references. It deletes a chunk only on a
-// removal event or a VERDICT_GARBAGE from the history that this node has seen.
+enum class ChunkOrigin : uint8_t {
+  kWriter,  // Its commit, if any, follows.
+  kCopy,    // From another node or a segment, so it may have been committed long ago.
+};
+
+// Keeps this node's chunks of one shard equal to those that the shard references. A verdict shows only that one replica
+// lacks a record. So a chunk is deleted at once only if the event log removes it, or has never added it since its
+// write. Any other chunk that the shard does not name goes into quarantine.
 class ShardFollower {
  public:
   ShardFollower(ShardId shard, ShardRouter& router, ChunkStore& store, ChunkRepairer& repairer, HistoryTracker& history,
@@ -22,7 +29,7 @@ class ShardFollower {
 
   // Call after each write, a failed one too. The chunk's events may have passed already, so unless one follows, the
   // shard is asked about it.
-  void TrackChunk(const ChunkId& id);
+  void TrackChunk(const ChunkId& id, ChunkOrigin origin);
 
   // Compares the inventories again, after a change of the placement.
   void RequestReconciliation();
@@ -35,7 +42,7 @@ class ShardFollower {
   bool IsReconciling() const;
 
  private:
-  enum class CheckKind { kInventory, kUnconfirmed, kExpired };
+  enum class CheckKind { kInventory, kUnconfirmed, kQuarantined, kExpired };
 
   Task<> FollowRestarts();
   Task<> FollowEvents();
@@ -43,6 +50,7 @@ class ShardFollower {
   void RemoveChunks(std::vector<ChunkId> ids);
   Task<> RunCollection();
   Task<> CheckChunks(std::vector<ChunkId> ids, CheckKind kind);
+  Task<> CheckQuarantinedChunks();
   Task<> RunReconciliation();
   Task<> FindMissingChunks();
   Task<> CheckStoredChunks();
@@ -54,6 +62,9 @@ class ShardFollower {
   HistoryTracker& history_;
   Quarantine<ChunkId>& quarantine_;
   DueQueue<ChunkId> unconfirmed_;
+  // Chunks that the event log, which this node has read without a gap, has not added since their write or removal.
+  std::set<ChunkId> unreferenced_;
+  Notifier events_applied_;
   bool is_reconciling_ = true;
   bool has_skipped_repairs_ = false;
   TimePoint caught_up_time_ = TimePoint::min();  // Of the last response that had all remaining events.

@@ -49,10 +49,10 @@ uint64_t FindHighestFidSequence(const KeyValueReader& store, char prefix, ShardI
 }  // namespace
 
 HistoryTracker::HistoryTracker(KeyValueStore& store, ItemKeyFormat item_key_format, Network& network,
-                               const ClusterConfig& config, Function<void()> handle_new_generation)
+                               const ClusterConfig& config, Function<void(bool)> set_retention)
     : store_(store),
       item_key_format_(item_key_format),
-      handle_new_generation_(std::move(handle_new_generation)),
+      set_retention_(std::move(set_retention)),
       router_(network, config) {
   tasks_.Spawn(RunSyncs());
 }
@@ -69,8 +69,15 @@ HistoryTracker::ShardState& HistoryTracker::GetState(ShardId shard) {
 void HistoryTracker::UpdateRecord(ShardId shard, FunctionRef<void(pb::HistoryRecord&)> update) {
   pb::HistoryRecord& record = GetState(shard).record;
   const uint32_t generation = record.position().generation();
+  const uint32_t confirmed_generation = record.position().confirmed_generation();
   update(record);
-  if (record.position().generation() > generation) handle_new_generation_();
+  if (record.position().generation() > generation) set_retention_(true);
+  const auto is_confirmed = [](const auto& entry) {
+    const pb::HistoryPosition& position = entry.second.record.position();
+    return position.confirmed_generation() == position.generation();
+  };
+  if (record.position().confirmed_generation() > confirmed_generation && std::ranges::all_of(shards_, is_confirmed))
+    set_retention_(false);
   WriteBatch batch;
   batch.Put(MakeHistoryKey(shard), record.SerializeAsString());
   store_.Write(batch);

@@ -20,9 +20,10 @@ class HistoryTracker {
     uint64_t index_multiplier;
   };
 
-  // `handle_new_generation` runs before a position of a higher generation is stored or confirmed.
+  // `set_retention` gets true before a position of a higher generation is stored or confirmed, and false once an
+  // operator has confirmed the generations of all shards.
   HistoryTracker(KeyValueStore& store, ItemKeyFormat item_key_format, Network& network, const ClusterConfig& config,
-                 Function<void()> handle_new_generation);
+                 Function<void(bool is_retaining)> set_retention);
 
   // Starts to report to `shard`, unless an earlier call of any method has done so.
   void Follow(ShardId shard) { GetState(shard); }
@@ -56,7 +57,7 @@ class HistoryTracker {
 
   KeyValueStore& store_;
   const ItemKeyFormat item_key_format_;
-  Function<void()> handle_new_generation_;
+  Function<void(bool)> set_retention_;
   ShardRouter
       router_;  // Its own, because the calls that an unverified shard refuses would steer it away from the leader.
   std::map<ShardId, ShardState> shards_;

@@ -19,7 +19,7 @@ namespace firn {
 // `delay` of the node's running time, so a wall clock that is ahead cannot shorten it. `Id` is ChunkId or ObjectId.
 //
 // For `delay` after a restore or a rollback it also retains the earlier items that a record has removed, because the
-// operator may have chosen the wrong history.
+// operator may have chosen the wrong history. `firn backup confirm` ends that early.
 template <typename Id>
 class Quarantine {
  public:
@@ -38,8 +38,25 @@ class Quarantine {
   uint64_t GetItemCount() const { return summary_.item_count(); }
   bool Contains(const Id& id) const { return GetItemCount() > 0 && store_.Get(MakeKey(id)).has_value(); }
 
-  void StartRetention() {
-    summary_.set_retention_start_ns(GetClock().count());
+  // Up to `limit` items of the shard of `after`, from the next one on.
+  std::vector<Id> ListItems(const Id& after, size_t limit) const {
+    std::vector<Id> ids;
+    ScanAfter(store_, MakeKey(after), limit, [&](std::string_view key, std::string_view /*value*/) {
+      if (const Id id = ParseKey(key); GetShard(id.fid) == GetShard(after.fid)) ids.push_back(id);
+    });
+    return ids;
+  }
+
+  // Starts the retention, also anew, or ends it.
+  void SetRetention(bool is_retaining) {
+    if (is_retaining) {
+      summary_.set_retention_start_ns(GetClock().count());
+    } else {
+      if (!summary_.has_retention_start_ns()) return;
+      summary_.clear_retention_start_ns();
+      may_have_retained_items_ = true;
+      retention_ended_.NotifyAll();
+    }
     Commit({});
   }
   bool IsRetaining() const {
@@ -57,7 +74,7 @@ class Quarantine {
         return true;
       });
     }
-    Insert({retained_ids.begin(), retained_ids.end()}, Duration(summary_.retention_start_ns()));
+    Insert({retained_ids.begin(), retained_ids.end()}, Duration(summary_.retention_start_ns()), kRetainedSuffix);
     Release(ids);
     return ids;
   }
@@ -87,6 +104,7 @@ class Quarantine {
  private:
   static constexpr char kItemPrefix = 'q';
   static constexpr std::string_view kClockKey = "Q";
+  static constexpr std::string_view kRetainedSuffix = "r";  // Follows the start time of an item that is retained.
   static constexpr Duration kMinTickInterval = 1s;
   static constexpr Duration kMaxTickInterval = 1min;
 
@@ -106,10 +124,11 @@ class Quarantine {
 
   Duration GetClock() const { return GetNow() - clock_origin_; }
 
-  void Insert(const std::vector<Id>& ids, Duration start_time) {
+  void Insert(const std::vector<Id>& ids, Duration start_time, std::string_view suffix = {}) {
     if (ids.empty()) return;
     std::string value;
     AppendBigEndian(value, static_cast<uint64_t>(start_time.count()));
+    value += suffix;
     WriteBatch batch;
     for (const Id& id : ids) batch.Put(MakeKey(id), value);
     summary_.set_item_count(GetItemCount() + ids.size());
@@ -124,11 +143,12 @@ class Quarantine {
 
   Task<> RunExpiry() {
     for (Duration earliest_start = 0s;;) {
-      co_await Sleep(std::clamp(delay_ / 8, kMinTickInterval, kMaxTickInterval));
+      co_await retention_ended_.Wait(GetNow() + std::clamp(delay_ / 8, kMinTickInterval, kMaxTickInterval));
       if (GetItemCount() == 0 && !summary_.has_retention_start_ns()) continue;
       if (!IsRetaining()) summary_.clear_retention_start_ns();
       Commit({});
-      if (!IsRetaining() && GetClock() - earliest_start >= delay_) earliest_start = co_await ExpireItems();
+      if (!IsRetaining() && (std::exchange(may_have_retained_items_, false) || GetClock() - earliest_start >= delay_))
+        earliest_start = co_await ExpireItems();
     }
   }
 
@@ -142,7 +162,8 @@ class Quarantine {
         const Id id = ParseKey(key);
         const Duration start_time(ConsumeBigEndian<uint64_t>(value));
         earliest_start = std::min(earliest_start, start_time);
-        if (GetClock() - start_time >= delay_) expired_ids[GetShard(id.fid)].push_back(id);
+        may_have_retained_items_ |= value == kRetainedSuffix;
+        if (value == kRetainedSuffix || GetClock() - start_time >= delay_) expired_ids[GetShard(id.fid)].push_back(id);
         cursor = MakeKey(id);
         ++item_count;
       });
@@ -157,6 +178,8 @@ class Quarantine {
   ExpiryHandler handle_expiry_;
   pb::QuarantineRecord summary_;
   const TimePoint clock_origin_;
+  bool may_have_retained_items_ = true;
+  Notifier retention_ended_;
   TaskScope tasks_;
 };
 

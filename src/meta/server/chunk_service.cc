@@ -79,6 +79,7 @@ Task<Result<pb::CheckChunksResponse>> ChunkService::CheckChunks(const CallContex
   FIRN_CO_RETURN_IF_ERROR(co_await core_.ConfirmLeadership());
   pb::CheckChunksResponse response;
   *response.mutable_position() = core_.GetState().header().history().position();
+  response.set_next_event_sequence(core_.GetState().header().next_chunk_event());
   for (const pb::ChunkId& chunk : request.chunks()) {
     // Only a history that was given up can have issued this epoch. No entry can fence it, or commit it.
     const bool is_from_lost_history = response.position().generation() > 0 && chunk.epoch() > core_.GetAppliedIndex();

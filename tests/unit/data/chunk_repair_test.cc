@@ -1,3 +1,4 @@
+#include "data/copy_chunk.h"
 #include "unit/data/data_cluster.h"
 
 namespace firn {
@@ -67,6 +68,60 @@ TEST_F(ChunkRepairTest, TrimmedEventsCauseInventoryComparison) {
   world.GetFabric().Heal();
   world.RunFor(10s);
   ExpectAllNodesHold({2, 3});
+}
+
+class DivergedLeaderTest : public testing::Test, public DataCluster {
+ protected:
+  DivergedLeaderTest() : DataCluster(/*seed=*/1, /*purge_delay=*/10min) {}
+
+  void ExpectQuarantinedCount(uint64_t count) {
+    for (sim::Process* node : nodes) EXPECT_EQ(GetNodeStatus(*node).quarantined_chunks(), count) << node->GetName();
+  }
+};
+
+TEST_F(DivergedLeaderTest, InventoryQuarantinesAChunkUntilAnotherLeaderNamesIt) {
+  WriteCommitted(1, 2, 1000);
+  world.RunFor(5s);
+  shard.ChangeLeader({MakeId(1)});
+  for (sim::Process* node : nodes) node->Restart();
+  world.RunFor(1min);
+  ExpectAllNodesHold({1, 2});
+  ExpectQuarantinedCount(1);
+  shard.ChangeLeader({});
+  world.RunFor(10s);
+  ExpectQuarantinedCount(0);
+  world.RunFor(2 * config.purge_delay);
+  ExpectAllNodesHold({1, 2});
+}
+
+TEST_F(DivergedLeaderTest, RepairedCopyIsQuarantined) {
+  WriteCommitted(1, 1, 1000);
+  world.RunFor(5s);
+  RestartWithImage(*nodes[0], {});
+  world.RunFor(5s);
+  shard.ChangeLeader({MakeId(1)});
+  world.RunFor(1min);
+  ExpectAllNodesHold({1});
+  EXPECT_EQ(GetNodeStatus(*nodes[0]).quarantined_chunks(), 1);
+}
+
+TEST_F(DivergedLeaderTest, VerdictDoesNotOvertakeTheEventOfACommit) {
+  ASSERT_TRUE(Write(1, 1000).ok());
+  for (sim::Process* node : nodes) world.GetFabric().Block(*node, meta);
+  ASSERT_TRUE(shard.Commit(MakeId(1)));
+  shard.ChangeLeader({MakeId(1)});
+  world.RunFor(20s);
+  world.GetFabric().Heal();
+  world.RunFor(1min);
+  ExpectAllNodesHold({1});
+}
+
+TEST_F(DivergedLeaderTest, AbandonedAndRemovedChunksNeedNoQuarantine) {
+  ASSERT_TRUE(Write(1, 1000).ok());
+  WriteCommitted(2, 1, 1000);
+  shard.Remove(MakeId(2));
+  world.RunFor(20s);
+  ExpectAllNodesHold({});
 }
 
 TEST_F(ChunkRepairTest, ReadRepairsBadCopies) {
@@ -176,6 +231,18 @@ void InjectFault(DataCluster& cluster, const std::vector<sim::DiskImage>& images
       // Only one node ever loses acknowledged data, so a majority write always leaves a copy.
       RestartWithImage(*cluster.nodes[0], random.Choose(images));
   }
+}
+
+TEST_F(ChunkRepairTest, CopyChunksAreSpreadOverAllNodes) {
+  const pb::ClusterMap map = MakeInitialMap(sim::MakeClusterConfig({.data_count = 8}));
+  std::set<NodeId> replicas;
+  for (int count = 0; count < 100; ++count) {
+    CopyChunkBuilder builder;
+    builder.AddRange(count, "bytes");
+    const ChunkId id{.fid = MakeFid(kFirstShard, 1), .nonce = builder.TakeChunk({}).nonce};
+    for (const NodeId node : GetChunkReplicas(map, id)) replicas.insert(node);
+  }
+  EXPECT_EQ(replicas.size(), 8);
 }
 
 TEST(ChunkFaultTest, ClusterConvergesAfterRandomFaults) {

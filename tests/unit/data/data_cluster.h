@@ -19,7 +19,7 @@ namespace firn {
 class FakeChunkShard {
  public:
   explicit FakeChunkShard(Network& network) : server_(network) {
-    ServeConstantHistory(server_);
+    server_.Register(methods::kFollowHistory, [this](const CallContext&, auto& claim) { return Follow(claim); });
     server_.Register(methods::kListChunks, [this](const CallContext&, auto& request) { return List(request); });
     server_.Register(methods::kReadChunkEvents, [this](const CallContext&, auto& request) { return Poll(request); });
     server_.Register(methods::kCheckChunks, [this](const CallContext&, auto& request) { return Check(request); });
@@ -40,6 +40,12 @@ class FakeChunkShard {
   }
   void TrimEvents() { first_sequence_ = events_.size(); }
 
+  // Stands for the election of a replica whose store lacks the records of `ids`.
+  void ChangeLeader(std::set<ChunkId> ids) {
+    unknown_chunks_ = std::move(ids);
+    position_.set_branch(position_.branch() + 1);
+  }
+
   std::set<ChunkId> unfenceable_chunks;  // Of a running restore.
   std::set<ChunkId> lost_chunks;
 
@@ -48,6 +54,14 @@ class FakeChunkShard {
     *events_.emplace_back().mutable_chunk() = id.ToProto();
     events_.back().set_is_removed(is_removed);
     event_added_.NotifyAll();
+  }
+
+  Task<Result<pb::FollowHistoryResponse>> Follow(const pb::HistoryClaim& claim) {
+    if (claim.has_position()) co_await Sleep(kLongPollDuration);
+    pb::FollowHistoryResponse response;
+    *response.mutable_position() = position_;
+    response.set_is_continuous(claim.has_position());
+    co_return response;
   }
 
   Task<Result<pb::ListChunksResponse>> List(const pb::ListChunksRequest& request) {
@@ -66,6 +80,7 @@ class FakeChunkShard {
     response.set_is_trimmed(request.sequence() < first_sequence_);
     if (!response.is_trimmed()) response.mutable_events()->Add(events_.begin() + request.sequence(), events_.end());
     response.set_next_sequence(events_.size());
+    *response.mutable_position() = position_;
     co_return response;
   }
 
@@ -75,8 +90,11 @@ class FakeChunkShard {
       const ChunkId id = ChunkId::FromProto(proto_id);
       if (request.fence() && !live_.contains(id) && !unfenceable_chunks.contains(id)) garbage_.insert(id);
       const pb::Verdict unreferenced_verdict = garbage_.contains(id) ? pb::VERDICT_GARBAGE : pb::VERDICT_PENDING;
-      response.add_verdicts(live_.contains(id) ? pb::VERDICT_LIVE : unreferenced_verdict);
+      const pb::Verdict verdict = live_.contains(id) ? pb::VERDICT_LIVE : unreferenced_verdict;
+      response.add_verdicts(unknown_chunks_.contains(id) ? pb::VERDICT_GARBAGE : verdict);
     }
+    response.set_next_event_sequence(events_.size());
+    *response.mutable_position() = position_;
     co_return response;
   }
 
@@ -87,6 +105,8 @@ class FakeChunkShard {
 
   std::set<ChunkId> live_;
   std::set<ChunkId> garbage_;
+  std::set<ChunkId> unknown_chunks_;
+  pb::HistoryPosition position_;
   std::vector<pb::ChunkEvent> events_;
   uint64_t first_sequence_ = 0;
   Notifier event_added_;
@@ -95,7 +115,16 @@ class FakeChunkShard {
 
 // Three data nodes, a fake shard and a client.
 struct DataCluster {
-  explicit DataCluster(uint64_t seed = 1) : world(seed) { world.RunFor(1s); }
+  explicit DataCluster(uint64_t seed = 1, Duration purge_delay = 1s) : world(seed), config(MakeConfig(purge_delay)) {
+    world.RunFor(1s);
+  }
+
+  static ClusterConfig MakeConfig(Duration purge_delay) {
+    ClusterConfig config =
+        sim::MakeClusterConfig({.meta_count = 1, .archive_count = 0, .mover_count = 0, .shard_count = 1});
+    config.purge_delay = purge_delay;
+    return config;
+  }
 
   static ChunkId MakeId(uint64_t number) { return {MakeFid(kFirstShard, number), 1, number}; }
 
@@ -149,8 +178,7 @@ struct DataCluster {
   }
 
   sim::World world;
-  ClusterConfig config =
-      sim::MakeClusterConfig({.meta_count = 1, .archive_count = 0, .mover_count = 0, .shard_count = 1});
+  ClusterConfig config;
   sim::Process& meta = world.AddNode(config, 1);
   FakeChunkShard& shard = meta.Own(std::make_unique<FakeChunkShard>(meta.GetNetwork()));
   std::vector<sim::Process*> nodes = world.AddNodes(config, kDataRole, StartDataServer, /*reactor_count=*/2);
