@@ -6,5 +6,6 @@
   the replacement.
 - **Cause:** From reading the code: `UndeleteWalk::VisitTarget` uses only the newest record of the name as a source, and
   that is the move record of the replacement.
-- **Fix:** no fix was tried.
-- **Test:** `test_tree_returns_after_the_rename_of_its_replacement`, which is expected to fail.
+- **Fix:** Removals and moves are chosen separately. The newest removal is a source, and so is the newest move if it is later.
+- **Cost:** `undelete -r` of a renamed directory's old path also brings back an earlier deleted tree of that path.
+- **Test:** `test_tree_returns_after_the_rename_of_its_replacement`.

@@ -5,5 +5,8 @@
   restores nothing. Naming a remaining file under the new path gives `No deleted file has this path`.
 - **Cause:** From reading the code: The undeleted directory has a new FID, and the deletion records are keyed by the
   former one. `UndeleteWalk` finds the former FID only through the record of the old name.
-- **Fix:** no fix was tried.
-- **Test:** `test_remaining_files_return_into_a_renamed_undeleted_directory`, which is expected to fail.
+- **Fix:** An undeleted directory stores the id of its deletion record in `Attributes.predecessor`, and the walk follows that chain.
+  Moving the records to the new FID was not built: they are on all shards, and there can be millions.
+- **Cost:** The id, with the old name, in each undeleted directory's attributes, and one listing for each such directory that a walk visits.
+  Directories that an earlier version has undeleted have no such id.
+- **Tests:** `test_undelete_after_directory_renames.py`.

@@ -10,9 +10,16 @@ between them, the earlier file counted as the newest.
 **Fix.** All removals of a name pass the log of its directory's shard. The decision of a transaction knows the index on each shard, and now
 travels with the commit, so the record stores the directory's.
 
-**What remains.** Clocks still order the records of two directories that have had one path, and those from before 0.3.0.
-`test_newest_generation_returns_from_a_recreated_directory` shows it, as an expected failure. The order in which the directories had the path is no substitute: the later one
-can bring deletions from before its move. A fix needs a logical clock that every transaction carries and every record stores, which was not built.
+**Two directories with one path.** No log orders their records if those are on different shards.
+
+| Option | Outcome |
+| --- | --- |
+| A logical clock in every transaction and record | Not built. It adds to each unlink, and orders two deletions only if a transaction has linked their shards in between |
+| Always require `--fid` | Refuses the usual case of a job that removes and creates its directory, in which no clock is wrong |
+| The order in which the directories had the path | Not enough alone: the later one can bring deletions from before its move |
+| Accept the newest only if that order and the clocks agree (chosen) | Otherwise `--fid` is required. If both err together, the result is still the last file deleted from the directory that had the path last |
+
+Records from before 0.3.0 have no index of their directory, so two of them on different shards need `--fid` too. `test_newest_generation_returns_from_a_recreated_directory` has both outcomes.
 
 **Cost.** About 5 bytes in a deletion record, and the decision in the commit of each intent.
 

@@ -52,17 +52,32 @@ Task<Status> DeletedNameReader::RefillStream(Stream& stream) {
         co_await router_.Call(stream.shard, methods::kListDeleted, stream.request, GetNow() + kRequestTimeout);
     FIRN_CO_RETURN_IF_ERROR(response);
     for (pb::DeletedName& name : *response->mutable_names()) stream.names.push_back(std::move(name));
+    if (response->has_gap()) stream.gap = response->gap();
     stream.has_ended = response->last_name().empty();
     stream.request.set_after_name(response->last_name());
   }
   co_return Status();
 }
 
-bool IsOlder(const pb::DeletedName& first, const pb::DeletedName& second) {
-  if (GetShard(first.id().fid()) == GetShard(second.id().fid())) return first.id().sequence() < second.id().sequence();
+std::vector<pb::DeletedName> DeletedNameReader::ListGaps() const {
+  std::vector<pb::DeletedName> gaps;
+  for (const Stream& stream : streams_) {
+    if (stream.gap.has_id()) gaps.push_back(stream.gap);
+  }
+  return gaps;
+}
+
+std::partial_ordering CompareByLog(const pb::DeletedName& first, const pb::DeletedName& second) {
+  if (GetShard(first.id().fid()) == GetShard(second.id().fid()))
+    return first.id().sequence() <=> second.id().sequence();
   if (first.id().parent() == second.id().parent() && first.name_sequence() != 0 && second.name_sequence() != 0)
-    return first.name_sequence() < second.name_sequence();
-  return first.time() < second.time();
+    return first.name_sequence() <=> second.name_sequence();
+  return std::partial_ordering::unordered;
+}
+
+bool IsOlder(const pb::DeletedName& first, const pb::DeletedName& second) {
+  const std::partial_ordering order = CompareByLog(first, second);
+  return order == std::partial_ordering::unordered ? first.time() < second.time() : order < 0;
 }
 
 }  // namespace firn

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <compare>
 #include <deque>
 #include <string>
 #include <vector>
@@ -22,12 +23,16 @@ class DeletedNameReader {
   // The next names in byte order. Empty at the end.
   Task<Result<std::vector<Generations>>> ReadNext();
 
+  // The DELETION_GAP records of the directories, once ReadNext has succeeded.
+  std::vector<pb::DeletedName> ListGaps() const;
+
  private:
   struct Stream {
     ShardId shard = 0;
     pb::ListDeletedRequest request;
     std::deque<pb::DeletedName> names;
     bool has_ended = false;
+    pb::DeletedName gap;
   };
 
   Task<Status> RefillStream(Stream& stream);
@@ -36,7 +41,9 @@ class DeletedNameReader {
   std::vector<Stream> streams_;
 };
 
-// One shard's log orders its own records, and those of each of its directories. For others, only the wall times can.
+// One shard's log orders its own records, and those of each of its directories. Others are unordered.
+std::partial_ordering CompareByLog(const pb::DeletedName& first, const pb::DeletedName& second);
+// Uses the wall times for records that no log orders.
 bool IsOlder(const pb::DeletedName& first, const pb::DeletedName& second);
 
 }  // namespace firn

@@ -31,6 +31,9 @@ struct PastDirectory {
   // When the removal of its tree began. Unset above the root of that tree.
   std::optional<WallTime> removal_start_time;
   WallTime ancestors_sharing_time = 0;  // The latest pb::Attributes.sharing_time above it.
+  // The index in the log of the parent's shard at which it has lost its name.
+  uint64_t name_sequence = std::numeric_limits<uint64_t>::max();
+  int successor_count = 0;  // For a predecessor: the undeletes between it and the directory that has had the name.
 };
 using SharedPastDirectory = std::shared_ptr<const PastDirectory>;
 
@@ -41,6 +44,7 @@ struct DeletedEntry {
 
   SharedPastDirectory directory;
   pb::DeletedName name;
+  bool may_precede_gap = false;  // A later file of this name may have been deleted without a record.
 };
 
 // Requires that `entry` is a directory.
@@ -48,9 +52,16 @@ PastDirectory MakePastDirectory(const DeletedEntry& entry);
 // For the subdirectory `name` that `parent` has now.
 PastDirectory MakePastDirectory(SharedPastDirectory parent, const std::string& name, pb::Attributes permissions);
 
+// Adds the deleted directories from which undeletes have created `directories`, because their records have stayed.
+Task<Status> AddPredecessors(JobContext& context, std::vector<PastDirectory>& directories);
+
 // The newest of `entries` that `is_eligible` accepts, or null.
 const DeletedEntry* FindNewest(const std::vector<DeletedEntry>& entries,
                                FunctionRef<bool(const DeletedEntry&)> is_eligible);
+
+// Fails unless `newest`, a result of FindNewest, is known to be later than all other generations of its path.
+Status CheckIsNewest(const DeletedEntry& newest, const std::vector<DeletedEntry>& entries,
+                     FunctionRef<bool(const DeletedEntry&)> is_eligible);
 
 // Reads the deleted entries of several PastDirectories of one path, which the caller may search.
 class DeletedEntryReader {
@@ -60,8 +71,11 @@ class DeletedEntryReader {
 
   // For each of the next names, its generations. Empty at the end.
   Task<Result<std::vector<std::vector<DeletedEntry>>>> ReadNext();
+  // Whether removals from the directories have left no record. Requires a successful ReadNext.
+  bool HasGap() const { return !reader_.ListGaps().empty(); }
 
  private:
+  std::vector<DeletedEntry> ListGaps() const;
   bool IsOwned(const pb::Attributes& inode) const;
   Task<Result<bool>> MayFollowMove(pb::Attributes directory);
 

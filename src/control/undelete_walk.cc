@@ -104,8 +104,9 @@ Task<Result<UndeleteWalk::SharedDestination>> UndeleteWalk::ResolveDirectory(Fid
     ancestor = std::move(parent->attributes);
     source.ancestors_sharing_time = std::max(source.ancestors_sharing_time, ancestor.sharing_time());
   }
-  SharedDestination directory =
-      MakeDestination(nullptr, {.sources = {std::move(source)}, .fid = start, .permissions = inode->attributes});
+  Child start_child{.sources = {std::move(source)}, .fid = start, .permissions = inode->attributes};
+  FIRN_CO_RETURN_IF_ERROR(co_await AddPredecessors(context_, start_child.sources));
+  SharedDestination directory = MakeDestination(nullptr, std::move(start_child));
   for (const std::string& name : names) {
     FIRN_CO_RETURN_IF_ERROR(ValidateName(name));
     Result<Child> child = co_await LookUpChild(*directory, name);
@@ -116,6 +117,7 @@ Task<Result<UndeleteWalk::SharedDestination>> UndeleteWalk::ResolveDirectory(Fid
       if (entry.IsDirectory()) child->sources.push_back(MakePastDirectory(entry));
     }
     if (child->sources.empty()) co_return ExplainAbsence(*directory);
+    FIRN_CO_RETURN_IF_ERROR(co_await AddPredecessors(context_, child->sources));
     directory = MakeDestination(directory, *std::move(child));
   }
   co_return directory;
@@ -199,22 +201,34 @@ Task<std::optional<UndeleteWriter::File>> UndeleteWalk::VisitTarget(SharedDestin
   const bool is_listing = GetOptions().is_listing();
   const bool is_recursive = context_.options.is_recursive();
   if (!is_listing && !target.must_be_directory() && co_await IsUndeleted(*directory, entries)) co_return std::nullopt;
-  const DeletedEntry* newest = FindNewest(entries, [&](const DeletedEntry& entry) {
-    return IsRecoverable(entry) && (entry.IsDirectory() || !target.must_be_directory());
-  });
-  const bool is_file = newest != nullptr && !newest->IsDirectory();
-  if (is_file && !is_recursive && !is_listing) co_return UndeleteWriter::File{path, *newest};
+  const auto is_eligible = [&](const DeletedEntry& entry) {
+    return IsRemoval(entry) && IsRecoverable(entry) && (entry.IsDirectory() || !target.must_be_directory());
+  };
+  const DeletedEntry* newest = FindNewest(entries, is_eligible);
+  if (newest != nullptr && !is_listing && GetOptions().fid() == 0) {
+    if (const Status status = CheckIsNewest(*newest, entries, is_eligible); !status.ok()) {
+      context_.output.AddError(path, status.code(), status.message());
+      co_return std::nullopt;
+    }
+  }
+  // A directory that has had the name later, and was renamed, contributes its deleted entries too.
+  const DeletedEntry* move = FindNewest(entries, IsMove);
+  if (move != nullptr && newest != nullptr && IsOlder(move->name, newest->name)) move = nullptr;
+  std::optional<UndeleteWriter::File> file;
+  if (newest != nullptr && !newest->IsDirectory() && !is_listing) file = {.path = path, .entry = *newest};
+  if (file && !is_recursive) co_return file;
 
   Result<Child> child = co_await LookUpChild(*directory, target.name());
   if (!child.ok()) {
     context_.output.AddError(path, child.code());
     co_return std::nullopt;
   }
-  if (is_file && child->fid == 0 && !is_listing) co_return UndeleteWriter::File{path, *newest};
-  if (newest == nullptr && GetOptions().fid() != 0) child = Child();
-  if (newest != nullptr && !is_file) child->sources.push_back(MakePastDirectory(*newest));
+  if (file && child->fid == 0 && move == nullptr) co_return file;
+  if (newest == nullptr && move == nullptr && GetOptions().fid() != 0) child = Child();
+  if (newest != nullptr && newest->IsDirectory()) child->sources.push_back(MakePastDirectory(*newest));
+  if (move != nullptr) child->sources.push_back(MakePastDirectory(*move));
   if (is_listing) AddRemovedDirectories(context_.caller, entries, child->sources);
-  const bool is_renamed = newest != nullptr && IsMove(*newest) && child->fid == 0 && !child->is_other_file;
+  const bool is_renamed = move != nullptr && child->fid == 0 && !child->is_other_file;
 
   Status status;
   const bool has_listed = is_listing && ListEntries(path, std::move(entries));
@@ -225,6 +239,7 @@ Task<std::optional<UndeleteWriter::File>> UndeleteWalk::VisitTarget(SharedDestin
     co_await VisitTree(directory, *std::move(child), path, /*depth=*/0);
     if (is_renamed && !is_listing) {
       child = co_await LookUpChild(*directory, target.name());
+      if (child.ok() && child->fid == 0 && file) co_return file;
       if (child.ok() && child->fid == 0) status = {pb::NOT_FOUND, "Was renamed; name the path that it had afterwards"};
     }
   } else {
@@ -244,7 +259,7 @@ Task<bool> UndeleteWalk::IsUndeleted(const UndeleteDestination& directory, const
 
 Task<> UndeleteWalk::VisitTree(SharedDestination parent, Child child, TargetPath path, int depth) {
   const bool is_listing = GetOptions().is_listing();
-  Status status;
+  Status status = co_await AddPredecessors(context_, child.sources);
   if (depth > kMaxWalkDepth)
     status = {pb::NAME_TOO_LONG, fmt::format("More than {} levels of directories", kMaxWalkDepth)};
   if (child.is_other_file && !is_listing) status = pb::ALREADY_EXISTS;
@@ -311,7 +326,7 @@ Task<Status> UndeleteWalk::VisitEntries(SharedDestination directory, TargetPath 
       if (GetOptions().is_listing()) {
         ListEntries(get_path(name), std::move(entries));
       } else if (file != nullptr) {
-        files.push_back({get_path(name), *file});
+        files.push_back({get_path(name), *file, CheckIsNewest(*file, entries, IsRemoval)});
       }
       if (files.size() < kPageSize) continue;
       co_await tasks.WaitUntilAtMost(kMaxPagesInFlight - 1);
@@ -324,7 +339,10 @@ Task<Status> UndeleteWalk::VisitEntries(SharedDestination directory, TargetPath 
         tasks, VisitSubdirectory(directory, name, std::move(sources), get_path(name), depth + 1));
   }
   co_await tasks.WaitUntilAtMost(0);
-  co_return page.ok() ? CheckNameCount(*directory, name_count) : page.status();
+  FIRN_CO_RETURN_IF_ERROR(page);
+  if (reader.HasGap())
+    co_return Status(pb::NOT_FOUND, "Incomplete: files were deleted without a record while the metadata disks were full");
+  co_return CheckNameCount(*directory, name_count);
 }
 
 // A renamed directory is left out, because the walk finds its deleted entries under its present name.

@@ -103,7 +103,7 @@ Task<> UndeleteWriter::UndeleteFiles(UndeleteDestination& destination, std::vect
         (co_await context_.client.LookupForTraversal(context_.caller, destination.fid, file.path.name)).ok()) {
       continue;
     }
-    Status status = CheckEntry(file.entry);
+    Status status = file.refusal.ok() ? CheckEntry(file.entry) : file.refusal;
     if (status.ok()) status = outage;
     if (status.ok()) status = co_await PrepareDirectory(destination, *file.entry.directory, &file.entry);
     if (IsRetryable(status.code())) outage = status;

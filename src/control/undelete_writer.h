@@ -20,6 +20,7 @@ class UndeleteWriter {
   struct File {
     TargetPath path;
     DeletedEntry entry;
+    Status refusal;  // Reported instead of the undelete.
   };
 
   explicit UndeleteWriter(JobContext& context) : context_(context) {}

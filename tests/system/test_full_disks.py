@@ -69,6 +69,10 @@ def fill_metadata_disks(cluster, nodes, available_bytes):
     wait_until(lambda: get_errno(os.mknod, cluster.mounts[0] / str(time.time())) == errno.ENOSPC, "ENOSPC", 10)
 
 
+def wait_for_log_line(cluster, text):
+    wait_until(lambda: any(text in log for log in cluster.read_logs().values()), repr(text))
+
+
 @pytest.mark.cluster_options(shards=1, purge_delay="1h")
 def test_renames_and_removals_do_not_fill_nearly_full_metadata_disks(cluster):
     nodes = cluster.list_processes("meta")
@@ -81,33 +85,39 @@ def test_renames_and_removals_do_not_fill_nearly_full_metadata_disks(cluster):
 
 
 @pytest.mark.cluster_options(shards=1, purge_delay="1h")
-def test_removals_wait_before_they_fill_the_disks_of_followers(cluster):
+def test_removals_leave_a_gap_before_they_fill_the_disk_of_a_follower(cluster):
     followers = cluster.list_processes("meta")[1:]
     move_to_small_disks(cluster, followers, 512 * MIB)
     import_stubs(cluster, "tree", 10_000)
-    import_stubs(cluster, "other", 30)
-    paths = list((cluster.mounts[0] / "other").iterdir())
     cluster.run_firn("rm", "-r", cluster.mounts[0] / "tree")
-    # The reserve is 64 MiB. One voter with less than a quarter of it delays no removal.
+    path, unrelated_path = cluster.mounts[0] / "run/file", cluster.mounts[0] / "unrelated"
+    path.parent.mkdir()
+    path.touch()
+    old_fid = path.stat().st_ino
+    path.unlink()
+    path.touch()
+    unrelated_path.touch()
+    unrelated_path.unlink()
+    # The reserve is 64 MiB. One voter with less than half of it suffices.
     fill_disk(followers[0], 12 * MIB)
     fill_metadata_disks(cluster, followers[1:], 50 * MIB)
-    wait_until(lambda: cluster.get_status()["shards"][0]["leader"] == "meta-0", "the leadership of meta-0")
-    paths.pop().unlink()
+    wait_for_log_line(cluster, "cannot be undeleted")
 
-    def start_delayed_removal():
-        # In each attempt, because a compaction may free space on either disk.
-        fill_disk(followers[0], 12 * MIB)
-        fill_disk(followers[1], 8 * MIB)
-        removal = cluster.spawn("unlink", paths.pop())
-        time.sleep(1)
-        return removal if removal.poll() is None else None
+    path.unlink()
+    for follower in followers:
+        free_disk(follower)
+    wait_for_log_line(cluster, "deletions are recorded again")
 
-    removal = wait_until(start_delayed_removal, "a delayed removal", 20)
-    free_disk(followers[1])
-    assert removal.wait(timeout=30) == 0
+    for arguments, message in (([path], "--fid"), (["-r", path.parent], "Incomplete")):
+        refusal = cluster.run_firn("undelete", *arguments, check=False)
+        assert (refusal.returncode, message in refusal.stderr, path.exists()) == (1, True, False)
+    cluster.run_firn("undelete", unrelated_path)
+    cluster.run_firn("undelete", "--fid", old_fid, path)
+    path.unlink()
+    cluster.run_firn("undelete", path)
+    cluster.assert_fsck_passes()
 
 
-@expect_failure("once undelete records have used up the reserve of the metadata disks, unlink fails with EAGAIN")
 @pytest.mark.cluster_options(shards=1, meta_nodes=1, purge_delay="1h")
 def test_unlink_works_after_undelete_records_have_used_up_the_reserve(cluster):
     nodes = cluster.list_processes("meta")
@@ -116,7 +126,7 @@ def test_unlink_works_after_undelete_records_have_used_up_the_reserve(cluster):
     import_stubs(cluster, "last", 1)
     cluster.run_firn("rm", "-r", cluster.mounts[0] / "tree")
     fill_metadata_disks(cluster, nodes, 2 * MIB)
-    time.sleep(1)  # The last measurement of the disk may be from before the end of the fill.
+    wait_for_log_line(cluster, "cannot be undeleted")
     next((cluster.mounts[0] / "last").iterdir()).unlink()
 
 

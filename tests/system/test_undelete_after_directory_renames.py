@@ -21,7 +21,6 @@ def deleted_directory(cluster):
     return directory
 
 
-@pytest.mark.xfail(strict=False, reason="the rename of a later directory counts as the newest generation of the path")
 def test_tree_returns_after_the_rename_of_its_replacement(cluster, deleted_directory):
     deleted_directory.mkdir()
     deleted_directory.rename(deleted_directory.with_name("renamed"))
@@ -31,7 +30,6 @@ def test_tree_returns_after_the_rename_of_its_replacement(cluster, deleted_direc
     assert sorted(path.name for path in deleted_directory.iterdir()) == FILE_NAMES
 
 
-@pytest.mark.xfail(strict=False, reason="an undeleted directory has no reference to the records of its former FID")
 def test_remaining_files_return_into_a_renamed_undeleted_directory(cluster, deleted_directory):
     cluster.run_firn("undelete", deleted_directory / FILE_NAMES[0])
     renamed_directory = deleted_directory.rename(deleted_directory.with_name("renamed"))
@@ -39,3 +37,25 @@ def test_remaining_files_return_into_a_renamed_undeleted_directory(cluster, dele
     cluster.run_firn("undelete", "-r", renamed_directory)
 
     assert sorted(path.name for path in renamed_directory.iterdir()) == FILE_NAMES
+
+
+def test_remaining_file_returns_by_its_path_after_two_undeletes_and_renames(cluster, deleted_directory):
+    cluster.run_firn("undelete", deleted_directory / FILE_NAMES[0])
+    directory = deleted_directory.rename(deleted_directory.with_name("renamed"))
+    shutil.rmtree(directory)
+    cluster.run_firn("undelete", directory / FILE_NAMES[0])
+    directory = directory.rename(directory.with_name("renamed again"))
+
+    cluster.run_firn("undelete", directory / FILE_NAMES[1])
+
+    assert [(directory / name).read_text() for name in FILE_NAMES] == FILE_NAMES
+
+
+def test_renamed_undeleted_directory_returns_whole_after_its_removal(cluster, deleted_directory):
+    cluster.run_firn("undelete", deleted_directory / FILE_NAMES[0])
+    directory = deleted_directory.rename(deleted_directory.with_name("renamed"))
+    shutil.rmtree(directory)
+
+    cluster.run_firn("undelete", "-r", directory)
+
+    assert sorted(path.name for path in directory.iterdir()) == FILE_NAMES

@@ -5,11 +5,8 @@ import os
 import pytest
 
 from support.files import KIB, assert_same_bytes, create_directories
-from support.marks import expect_failure
 from support.waiting import map_in_parallel
 from test_clock_skew import restart_with_clock_offset
-
-WALL_CLOCK_ORDER = expect_failure("wall clocks order the generations of two directories with one path", strict=False)
 
 pytestmark = pytest.mark.cluster_options(purge_delay="1h", mounts=1)
 
@@ -62,7 +59,7 @@ def test_newest_generation_returns_after_a_replacement_across_shards(cluster):
 
 
 @pytest.mark.cluster_options(meta_nodes=1, data_nodes=1, movers=1, shards=3)
-@pytest.mark.parametrize("offset_seconds", [0, pytest.param(600, marks=WALL_CLOCK_ORDER)])
+@pytest.mark.parametrize("offset_seconds", [0, 600])
 def test_newest_generation_returns_from_a_recreated_directory(cluster, offset_seconds):
     """The server's clock goes back by `offset_seconds` between the two generations, which are on different shards."""
     path = cluster.mounts[0] / "run/file"
@@ -76,8 +73,15 @@ def test_newest_generation_returns_from_a_recreated_directory(cluster, offset_se
         path.parent.rmdir()
         path.parent.mkdir()
     path.touch(0o400)
+    fid = path.stat().st_ino
     path.unlink()
 
-    cluster.run_firn("undelete", path)
+    if offset_seconds == 0:
+        cluster.run_firn("undelete", path)
+    else:
+        for arguments in ([path], ["-r", path.parent]):
+            refusal = cluster.run_firn("undelete", *arguments, check=False)
+            assert (refusal.returncode, "--fid" in refusal.stderr, path.exists()) == (1, True, False)
+        cluster.run_firn("undelete", "--fid", fid, path)
 
     assert path.stat().st_mode & 0o777 == 0o400

@@ -26,7 +26,7 @@ constexpr Duration kDiskSpaceInterval = 250ms;
 // A nearly full disk must gain this fraction of the reserve, so that its node does not lead and resign in turn.
 constexpr uint64_t kReserveHysteresisDivisor = 16;
 // The reserve is exhausted once less than this fraction of it is free.
-constexpr uint64_t kExhaustedReserveDivisor = 4;
+constexpr uint64_t kExhaustedReserveDivisor = 2;
 
 // Returns by how much the current loop was late to end the interval.
 Task<Duration> SleepForSampleInterval() {

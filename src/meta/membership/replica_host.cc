@@ -221,8 +221,8 @@ Task<> ReplicaHost::ReconcileGroups() {
       entry.replica->GetReplica().SetImpaired(health_.is_impaired);
       const pb::Membership membership = entry.replica->GetReplica().GetMembership();
       entry.replica->is_short_of_space = DoesQuorumDependOn(membership, health_.full_nodes);
-      entry.replica->is_reserve_exhausted = health_.exhausted_nodes.contains(environment_.node) ||
-                                            DoesQuorumDependOn(membership, health_.exhausted_nodes);
+      entry.replica->is_reserve_exhausted = std::ranges::any_of(
+          membership.voters(), [this](NodeId node) { return health_.exhausted_nodes.contains(node); });
       if (health_.is_impaired) ResignToHealthyVoter(group, entry.replica->GetReplica());
     }
     co_await goal_changed_.Wait(GetNow() + (is_changing ? kChangeStepInterval : kIdleStepInterval));

@@ -108,6 +108,9 @@ ErrorCode FillCreation(const ShardState& state, const Intents& intents, const pb
   pb::Attributes& attributes = *inode.mutable_attributes();
   CopyMetadata(source, inode);
   attributes.set_ctime(state.entry_time());
+  const bool is_deleted_directory = request.type() == S_IFDIR && source.attributes().link_count() == 0;
+  if (is_deleted_directory && state.entry_version() >= pb::COMMAND_VERSION_FORMAT_4)
+    attributes.set_predecessor(request.id().SerializeAsString());
   if (file->content == pb::CONTENT_OUTDATED) attributes.set_mtime(state.entry_time());
   // A privileged program may have been deleted for a reason.
   if (request.type() == S_IFREG && !IsOwnerOrSuperuser(caller, attributes)) {

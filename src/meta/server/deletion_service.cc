@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <limits>
 
+#include <spdlog/spdlog.h>
+
 #include "cluster/cluster_map.h"
 #include "common/sparse_map.h"
 #include "meta/batch_size.h"
@@ -17,6 +19,10 @@ namespace {
 
 constexpr Duration kTrimInterval = 1s;
 constexpr Duration kConfirmTimeout = 2s;
+constexpr Duration kSpaceCheckInterval = 100ms;
+
+// With fewer records, it is not they that fill the disks.
+constexpr uint64_t kMinRecordCountForGaps = 10'000;
 
 // For each shard. The purge records bound the number of archived files.
 constexpr uint64_t kMaxStructureRecordCount = 8'000'000;
@@ -35,6 +41,7 @@ class PageBuilder {
 
   DeletionPage BuildPage() {
     const Fid parent = request_.parent();
+    AddGap();
     if (request_.names().empty()) {
       ScanRange(MakeKeyAfterDeletions(parent, request_.after_name()), GetPrefixEnd(MakeKey(Table::kDeletion, parent)));
     }
@@ -46,6 +53,16 @@ class PageBuilder {
   }
 
  private:
+  void AddGap() {
+    const auto record = state_.GetRecord<pb::DeletionRecord>(MakeGapKey(request_.parent()));
+    if (!record || HasExpired(state_, record->purge_clock_ns())) return;
+    pb::DeletedName& gap = *response_.mutable_gap();
+    gap.mutable_id()->set_parent(request_.parent());
+    gap.set_kind(record->kind());
+    gap.set_time(record->time());
+    gap.set_name_sequence(record->name_sequence());
+  }
+
   void ScanRange(std::string begin, const std::string& end) {
     const int generation_limit = request_.fid() == 0 ? kMaxGenerationCount : kMaxScannedGenerationCount;
     while (!begin.empty() && begin < end) {
@@ -110,6 +127,7 @@ class PageBuilder {
 DeletionService::DeletionService(LeaderCore& core, UndeleteMarker& marker)
     : core_(core), marker_(marker), archive_(ArchiveClient::Create(core.GetNetwork(), core.GetConfig())) {
   tasks_.Spawn(TrimQueues());
+  tasks_.Spawn(FollowDiskSpace());
 }
 
 Task<Result<pb::ListDeletedResponse>> DeletionService::ListDeleted(const CallContext& /*context*/,
@@ -174,11 +192,33 @@ Task<Status> DeletionService::WaitForEarlierSteps(Function<bool(const pb::Step&)
   co_return Status();
 }
 
+// Until purge_delay has passed, a removal's records take more space than it frees. On a disk that they have filled,
+// not even their expiry could be logged.
+Task<> DeletionService::FollowDiskSpace() {
+  while (true) {
+    co_await Sleep(kSpaceCheckInterval);
+    const pb::ShardHeader& header = core_.GetState().header();
+    uint64_t record_count = 0;
+    for (const pb::DeletionQueue& queue : header.deletion_queues()) record_count += queue.end() - queue.begin();
+    // Skipping goes on until creates are accepted again, so that it does not follow each compaction.
+    const bool skips_records =
+        core_.IsShortOfSpace() &&
+        (header.skips_deletion_records() || (core_.IsReserveExhausted() && record_count >= kMinRecordCountForGaps));
+    if (skips_records == header.skips_deletion_records()) continue;
+    pb::HsmCommand command;
+    command.mutable_trim_deletions()->set_skips_deletion_records(skips_records);
+    if (!(co_await hsm::ExecuteCommand(core_, command)).ok()) continue;
+    spdlog::warn("shard {}: {}", core_.GetShardId(),
+                 skips_records ? "the metadata disks are nearly full, so files that are deleted now cannot be undeleted"
+                               : "deletions are recorded again");
+  }
+}
+
 Task<> DeletionService::TrimQueues() {
   pb::HsmCommand command;
   // In the order of DeletionQueue.
   for (const uint64_t limit : {std::numeric_limits<uint64_t>::max(), kMaxStructureRecordCount, kMaxOtherFileRecordCount,
-                               kMaxRecentEmptyFileRecordCount}) {
+                               kMaxRecentEmptyFileRecordCount, std::numeric_limits<uint64_t>::max()}) {
     command.mutable_trim_deletions()->add_queue_limits(limit);
   }
   while (true) {

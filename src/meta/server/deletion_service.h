@@ -28,6 +28,7 @@ class DeletionService {
  private:
   Task<Status> WaitForEarlierSteps(Function<bool(const pb::Step&)> is_awaited);
   Task<Status> DropPurgedNames(DeletionPage& page);
+  Task<> FollowDiskSpace();
   Task<> TrimQueues();
 
   LeaderCore& core_;

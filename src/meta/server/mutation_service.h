@@ -39,7 +39,6 @@ class MutationService {
   Task<Result<LeaderCore::Applied>> RunOneAttemptAtATime(pb::Command& command,
                                                          Task<Result<LeaderCore::Applied>> attempt);
 
-  bool MustRemovalsWait() const;
   Task<> WatchDiskSpace();
 
   LeaderCore& core_;

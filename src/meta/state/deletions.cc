@@ -58,6 +58,23 @@ void PutExpiringRecord(ShardState& state, DeletionQueue kind, std::string key, s
   state.Put(std::move(key), std::move(value));
 }
 
+// One record stands for all removals from `parent` that leave none of their own.
+void RecordGap(ShardState& state, Fid parent, pb::DeletionRecord record) {
+  record.set_kind(pb::DELETION_GAP);
+  const std::optional<pb::DeletionRecord> earlier = state.GetRecord<pb::DeletionRecord>(MakeGapKey(parent));
+  if (!earlier) return PutExpiringRecord(state, DeletionQueue::kGaps, MakeGapKey(parent), record.SerializeAsString());
+  record.set_name_sequence(std::max(record.name_sequence(), earlier->name_sequence()));
+  record.set_time(std::max(record.time(), earlier->time()));
+  state.Put(MakeGapKey(parent), record.SerializeAsString());
+}
+
+// For a `key` that has left its queue. A gap that has grown since it was queued is queued again.
+void ExpireRecord(ShardState& state, DeletionQueue queue, std::string key) {
+  const auto gap = queue == DeletionQueue::kGaps ? state.GetRecord<pb::DeletionRecord>(key) : std::nullopt;
+  if (!gap || HasExpired(state, gap->purge_clock_ns())) return state.Delete(std::move(key));
+  PutExpiringRecord(state, queue, std::move(key), gap->SerializeAsString());
+}
+
 pb::DeletionKind GetKind(const pb::Step::ChangeLinks& step) {
   if (step.delta() == 0) return pb::DELETION_MOVE;
   return step.is_replaced() ? pb::DELETION_RENAME_OVER : pb::DELETION_UNLINK;
@@ -103,7 +120,10 @@ std::string RecordDeletion(ShardState& state, const pb::Step& change, pb::Inode&
   const pb::Step::ChangeLinks& step = change.change_links();
   if (step.old_name().empty() || state.entry_version() < pb::COMMAND_VERSION_DELETION_RECORDS) return {};
   const pb::Attributes& attributes = inode.attributes();
-  if (attributes.link_count() != 0 && !S_ISDIR(attributes.mode())) inode.set_has_deleted_links(true);
+  // The records of a directory's entries need that of the directory, and those of a file's links need the last one.
+  const bool is_skipped =
+      state.header().skips_deletion_records() && !S_ISDIR(attributes.mode()) && !inode.has_deleted_links();
+  if (attributes.link_count() != 0 && !S_ISDIR(attributes.mode()) && !is_skipped) inode.set_has_deleted_links(true);
 
   const uint64_t sequence = change.has_check_time() ? change.check_sequence() : GetUniqueEntryIndex(state);
   pb::DeletionRecord record;
@@ -113,9 +133,13 @@ std::string RecordDeletion(ShardState& state, const pb::Step& change, pb::Inode&
     record.set_name_sequence(
         std::min(sequence, (state.entry_index() & ~kEntryIndexMask) | (sequence & kEntryIndexMask)));
   if (state.entry_version() < pb::COMMAND_VERSION_FORMAT_3_REVISED) record.clear_name_sequence();
-  if (attributes.xattr_version() != 0) *record.mutable_xattrs() = ReadXattrs(state, attributes);
   record.set_time(change.has_check_time() ? change.check_time() : state.entry_time());
   record.set_purge_clock_ns(state.header().purge_clock_ns());
+  if (is_skipped) {
+    RecordGap(state, step.removed_parent(), std::move(record));
+    return {};
+  }
+  if (attributes.xattr_version() != 0) *record.mutable_xattrs() = ReadXattrs(state, attributes);
   record.set_kind(GetKind(step));
   // The record borrows the inode, because every unlink would otherwise allocate a copy.
   record.unsafe_arena_set_allocated_inode(&inode);
@@ -216,27 +240,31 @@ bool CanTrimDeletions(const ShardState& state, const pb::TrimDeletionsCommand& c
 }
 
 void TrimDeletions(ShardState& state, const pb::TrimDeletionsCommand& command) {
+  if (command.has_skips_deletion_records())
+    state.mutable_uncounted_header().set_skips_deletion_records(command.skips_deletion_records());
   for (int index = 0; index < GetQueueCount(state, command); ++index) {
     pb::DeletionQueue& queue = *state.mutable_uncounted_header().mutable_deletion_queues(index);
     if (queue.begin() == queue.end()) continue;
-    std::vector<std::string> keys;
+    std::vector<std::pair<std::string, std::string>> keys;  // Of each item, and of its record.
     uint64_t new_begin = queue.end();
     // One scan costs less than a read for each item.
     state.Scan(MakeQueueKey(index, queue.begin()), MakeQueueKey(index, queue.end()),
                [&](std::string_view key, std::string_view item) {
                  std::string_view position_bytes = key.substr(key.size() - sizeof(uint64_t));
                  const auto position = ConsumeBigEndian<uint64_t>(position_bytes);
-                 if (keys.size() == 2 * kMaxTrimCount ||
+                 if (keys.size() == kMaxTrimCount ||
                      !IsDue(state, item, queue.end() - position, command.queue_limits(index))) {
                    new_begin = position;
                    return false;
                  }
-                 keys.emplace_back(key);
-                 keys.emplace_back(item.substr(sizeof(uint64_t)));
+                 keys.emplace_back(key, item.substr(sizeof(uint64_t)));
                  return true;
                });
-    for (std::string& key : keys) state.Delete(std::move(key));
     queue.set_begin(new_begin);
+    for (auto& [item_key, record_key] : keys) {
+      state.Delete(std::move(item_key));
+      ExpireRecord(state, static_cast<DeletionQueue>(index), std::move(record_key));
+    }
   }
 }
 

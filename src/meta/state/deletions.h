@@ -15,17 +15,20 @@ enum class DeletionQueue : uint8_t {
   kStructure,  // Directories, symbolic links, and hard links other than the last.
   kOtherFiles,
   kRecentEmptyFiles,  // Lock files and markers, which programs create and remove at the highest rates.
+  kGaps,
 };
 
 // A directory's records sort by name, and then from the newest to the oldest.
 std::string MakeDeletionKey(Fid parent, std::string_view name, uint64_t sequence);
 // The lowest key above those of `name`. With an empty `name`, the lowest key of `parent`.
 std::string MakeKeyAfterDeletions(Fid parent, std::string_view name);
+// Of the DELETION_GAP record of `parent`, which sorts before all names.
+inline std::string MakeGapKey(Fid parent) { return MakeDeletionKey(parent, {}, 0); }
 // The result has no FID.
 pb::DeletionId DecodeDeletionKey(std::string_view key);
 
 // Records that `inode`, whose link count is already updated, has lost the name of `change`. Returns the record's key,
-// or an empty string if the step leaves none. The caller stores the inode.
+// or an empty string if the step leaves none or only a gap. The caller stores the inode.
 std::string RecordDeletion(ShardState& state, const pb::Step& change, pb::Inode& inode);
 
 // For a `step` that removes a name: notes where the log of that name's shard has the transaction of `decision`.
