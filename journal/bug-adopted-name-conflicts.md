@@ -20,3 +20,14 @@ An undelete mark names the archived file that was last deleted under its name, a
 two archives; the undeleted file and the later deleted one are on different shards; a file is renamed after its archive. No storage node records renames and unlinks.
 
 **Tests.** `test_adopted_name_conflicts.py`, `test_restored_generations.py::test_undeleted_generation_keeps_its_name`
+
+## The choice was given up
+
+Each fix above added a rule, and each rule had a counterexample: three cases remained after the third. The headers cannot tell who had a name last, because no storage node records a
+rename or an unlink. A wrong file under the right name is read by programs without anybody seeing the report, whereas a missing name stops them.
+
+So a name that several adopted files have had now goes to none. All are in `lost+found`, and the report marks them. `NameOwners`, the name times in headers, the last deleted FID in
+undelete marks and one pass over the marks are deleted. The file that the backup itself has under a name keeps it: that is the backup's state, and no choice.
+
+**Cost.** A file that was replaced and archived again within one backup interval, as by rsync, needs its owner's choice, also in the cases that the rules had decided correctly.
+The way to recover names exactly is a log of changes that is shipped with the backups.

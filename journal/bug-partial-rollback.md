@@ -1,15 +1,25 @@
-# A rollback of only some shards leaves wrong link counts and dangling names
+# A rollback of only some shards left wrong link counts and dangling names
 
-**Found by** a model's independent test of the operator's tools. Open; no fix was attempted.
+**Found by** a model's independent test of the operator's tools.
 
 **Symptom.** A file that was renamed across shards has two names and a link count of 1, so removing either deletes it. Calls on a name whose inode is gone give `EAGAIN` after 10 s.
 
 **Cause.** `firn accept-history` reconciles content with the storage nodes, but not names with the other shards.
 
-**What a fix needs.** The commands that change names and link counts in a recovery apply only to halted shards, and have no transactions or revocations. The other shards serve meanwhile,
-so they need either a new repair transaction or a halt of all shards.
+| Option | Outcome |
+| --- | --- |
+| Repair with transactions after the shards serve | Not built. Until the repair reaches a file, the removal of either name still deletes it |
+| Repair while only the rolled-back shards are halted | Not built. The names of an inode on a serving shard change during the scan, and intents with a halted coordinator stay open |
+| Halt all shards (chosen) | The namespace stands still, and the commands of a restore apply |
+
+**Fix.** Every shard joins the rollback. `FinishTransactions` ends the open intents by the coordinator's rules; left open, an intent whose decision the other shard has
+forgotten would be aborted after the repair. `RepairNames` finds the disagreeing FIDs with the hash sums of `firn fsck`, and changes only link counts, parents and names that
+cannot stay. It removes no inode. Two names of a file both stay. A cycle of directories balances all sums, so it needs its own search.
+
+**Cost.** No shard serves during `firn accept-history`. It scans all inodes and names once, and twice more if any disagree, and verifies the content of the healthy shards too.
+The command keeps about 40 bytes for each directory.
 
 **Considered, not built.** A removal could keep the link count if `Inode.parents` lacks its directory. But the rollback returns that list to the directory of the revived name,
 so that removal would still delete the file. For files of earlier versions the list is also only a hint.
 
-**Test.** `test_partial_rollback.py`, as expected failures.
+**Tests.** `test_partial_rollback.py`, and `RollbackUnderRenamesTest` in the simulator.

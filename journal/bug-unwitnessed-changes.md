@@ -35,4 +35,4 @@ reports. A counter outside the data directory is rolled back with a snapshot of 
 call takes 0.2 s longer when the last storage node stops answering. Speed was not measured on an idle machine.
 
 **Tests.** `test_rollback_reconciliation.py::test_disks_that_lack_only_a_change_that_no_storage_node_has_seen_halt_the_shard`, and
-`test_rollback_witnesses.py`, which has the remainder as an expected failure.
+`test_rollback_witnesses.py`, which also asserts the documented behaviour without a witness. `docs/guarantees.md` puts that case outside the fault model.

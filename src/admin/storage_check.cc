@@ -7,7 +7,7 @@
 
 #include "admin/namespace_scan.h"
 #include "cluster/cluster_map.h"
-#include "cluster/drained_nodes.h"
+#include "cluster/cluster_map.h"
 #include "common/checksum.h"
 #include "data/data_methods.h"
 #include "io/task_scope.h"
@@ -113,7 +113,7 @@ class ShardComparison {
   }
 
   void FailNode(NodeState& node, const Status& error) {
-    if (!IsDrained(context_.GetMap(), node.id)) {
+    if (HoldsData(context_.GetMap(), node.id)) {
       context_.AddError(
           fmt::format("cannot scan {}: {}", context_.GetNodeName(node.id), pb::ErrorCode_Name(error.code())));
     } else {

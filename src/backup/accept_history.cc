@@ -20,19 +20,25 @@ Task<Result<std::vector<ShardId>>> AcceptHistory(Network& network, const Cluster
       co_return Status(pb::NOT_PERMITTED,
                        fmt::format("shard {} is being restored; run `firn backup restore` again", shard));
     }
-    if (has_begun || status.has_conflict()) {
-      halted_shards.push_back(shard);
-    } else if (state.is_rollback() && state.has_totals()) {
-      run.IncludeFinishedShard(shard, state);
-    }
+    if (has_begun || status.has_conflict()) halted_shards.push_back(shard);
   }
+  if (halted_shards.empty()) {
+    for (const auto& [shard, status] : *statuses) {
+      if (status.state().is_rollback() && status.state().has_totals()) run.IncludeFinishedShard(shard, status.state());
+    }
+    FIRN_CO_RETURN_IF_ERROR(co_await run.Finish());
+    co_return halted_shards;
+  }
+  // The names of any shard can refer to the inodes of a halted one, and the reverse.
   pb::RecoveryCommand::Begin begin;
   begin.set_is_rollback(true);
-  FIRN_CO_RETURN_IF_ERROR(
-      co_await Context::RunForShards(halted_shards, [&](ShardId shard) { return run.Begin(shard, begin); }));
+  begin.set_joins_rollback(true);
+  FIRN_CO_RETURN_IF_ERROR(co_await context.RunForEachShard([&](ShardId shard) { return run.Begin(shard, begin); }));
+  FIRN_CO_RETURN_IF_ERROR(co_await FinishTransactions(run));
   // Only the files whose content is gone take a newer copy.
   FIRN_CO_RETURN_IF_ERROR(co_await VerifyFiles(run, 0));
   FIRN_CO_RETURN_IF_ERROR(co_await AdoptCopies(run));
+  FIRN_CO_RETURN_IF_ERROR(co_await RepairNames(run));
   FIRN_CO_RETURN_IF_ERROR(co_await ResolveFindings(run));
   FIRN_CO_RETURN_IF_ERROR(co_await run.Finish());
   co_return halted_shards;

@@ -24,6 +24,11 @@ constexpr Duration kDriveTimeout = 10min;
 using Adoption = pb::RecoveryCommand::Adoption;
 using CandidatesByVolume = std::map<uint64_t, std::vector<Adoption*>>;
 
+Task<Status> SendBatches(RecoveryRun& run, ShardId shard, std::vector<pb::RecoveryCommand::Reconcile> batches) {
+  for (auto& batch : batches) FIRN_CO_RETURN_IF_ERROR(co_await run.Reconcile(shard, std::move(batch)));
+  co_return Status();
+}
+
 class Adopter {
  public:
   explicit Adopter(RecoveryRun& run) : run_(run) {}
@@ -71,14 +76,18 @@ class Adopter {
       *candidate.mutable_copy_descriptor()->mutable_id() = candidate.object().id();
       candidate.mutable_copy_descriptor()->set_mode(S_IFREG | S_IRUSR);
     }
-    std::map<ShardId, std::vector<pb::RecoveryCommand::Reconcile>> commands;
+    AdoptionBatches commands;
     for (auto begin = candidates_.begin(); begin != candidates_.end();) {
       const Fid fid = begin->object().id().fid();
       const auto end = std::find_if(begin, candidates_.end(),
                                     [fid](const Adoption& other) { return other.object().id().fid() != fid; });
-      for (Adoption* candidate : ChooseNewest(GetShard(fid), {std::exchange(begin, end), end})) {
+      const std::vector<Adoption*> chosen = ChooseNewest(GetShard(fid), {std::exchange(begin, end), end});
+      for (Adoption* candidate : chosen) {
         AddMissingLocation(*candidate->mutable_object());
-        auto& batches = commands[GetShard(fid)];
+        candidate->set_is_only_candidate(
+            chosen.size() == 1 &&
+            meta::GetDivergedGeneration(run_.GetStates().at(GetShard(fid)), candidate->copy_descriptor()) != 0);
+        auto& batches = (candidate->is_only_candidate() ? deferred_adoptions_ : commands)[GetShard(fid)];
         if (batches.empty() || std::cmp_equal(batches.back().adoptions_size(), kItemsPerRequest))
           batches.emplace_back();
         *batches.back().add_adoptions() = std::move(*candidate);
@@ -86,8 +95,10 @@ class Adopter {
     }
     candidates_.clear();
     co_return co_await context_.RunForEachShard(
-        [&](ShardId shard) { return SendBatches(shard, std::move(commands[shard])); });
+        [&](ShardId shard) { return SendBatches(run_, shard, std::move(commands[shard])); });
   }
+
+  AdoptionBatches TakeDeferredAdoptions() { return std::move(deferred_adoptions_); }
 
  private:
   // A node whose catalog was rebuilt has no position, and so has not reported the generation of its copies.
@@ -122,11 +133,6 @@ class Adopter {
     chosen.reserve(newest_by_generation.size());
     for (const auto& [generation, candidate] : newest_by_generation) chosen.push_back(candidate);
     return chosen;
-  }
-
-  Task<Status> SendBatches(ShardId shard, std::vector<pb::RecoveryCommand::Reconcile> batches) {
-    for (auto& batch : batches) FIRN_CO_RETURN_IF_ERROR(co_await run_.Reconcile(shard, std::move(batch)));
-    co_return Status();
   }
 
   // The object with the lowest id in any of the catalogs, with its own and intact copies first. It has no id at the
@@ -266,16 +272,26 @@ class Adopter {
   Context& context_ = run_.GetContext();
   const SharedMap map_ = context_.GetMap();
   std::vector<Adoption> candidates_;  // In id order.
+  AdoptionBatches deferred_adoptions_;
 };
 
 }  // namespace
 
-Task<Status> AdoptCopies(RecoveryRun& run) {
+Task<Result<AdoptionBatches>> AdoptCopies(RecoveryRun& run) {
   run.GetContext().BeginStep("adopting newer archive copies", 0);
   Adopter adopter(run);
   for (const ShardId shard : run.ListUnfinishedShards())
     FIRN_CO_RETURN_IF_ERROR(co_await adopter.CollectCandidates(shard));
-  co_return co_await adopter.AdoptCandidates();
+  FIRN_CO_RETURN_IF_ERROR(co_await adopter.AdoptCandidates());
+  co_return adopter.TakeDeferredAdoptions();
+}
+
+Task<Status> AdoptDeferredCopies(RecoveryRun& run, AdoptionBatches adoptions) {
+  for (auto& [shard, batches] : adoptions) {
+    FIRN_CO_RETURN_IF_ERROR(co_await SendBatches(run, shard, std::move(batches)));
+    FIRN_CO_RETURN_IF_ERROR(co_await VerifyObjects(run, shard));
+  }
+  co_return Status();
 }
 
 }  // namespace firn::backup

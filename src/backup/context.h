@@ -1,12 +1,15 @@
 #pragma once
 
+#include <map>
 #include <numeric>
 #include <string_view>
 
+#include "cluster/meta_methods.h"
 #include "cluster/shard_router.h"
 #include "common/limits.h"
 #include "common/retry_delays.h"
 #include "io/task_scope.h"
+#include "meta/recovery/methods.h"
 
 namespace firn::backup {
 
@@ -67,6 +70,24 @@ class Context {
     co_return co_await outcome.Take();
   }
 
+  using Statuses = std::map<ShardId, pb::RecoveryStatus>;
+  Task<Result<Statuses>> FetchStatuses(pb::RecoveryStatusRequest request) {
+    Statuses statuses;
+    FIRN_CO_RETURN_IF_ERROR(
+        co_await RunForEachShard([&](ShardId shard) { return FetchStatus(shard, request, statuses[shard]); }));
+    co_return statuses;
+  }
+
+  // A halt ends only when an operator acts, so its error is not retryable.
+  Task<Status> CheckNoShardIsHalted() {
+    return RunForEachShard([this](ShardId shard) { return CheckIsNotHalted(shard); });
+  }
+  Task<Status> CheckIsNotHalted(ShardId shard) {
+    const Result<pb::ShardStatus> status = co_await CallShard(shard, methods::kGetShardStatus, {});
+    FIRN_CO_RETURN_IF_ERROR(status);
+    co_return status->history_conflict().empty() ? Status() : Status(pb::CORRUPTED, status->history_conflict());
+  }
+
   void BeginStep(std::string_view step, uint64_t total_count) {
     step_ = step;
     total_count_ = total_count;
@@ -77,6 +98,12 @@ class Context {
 
  private:
   static constexpr Duration kCallTimeout = 30s;
+
+  Task<Status> FetchStatus(ShardId shard, const pb::RecoveryStatusRequest& request, pb::RecoveryStatus& status) {
+    const Result<pb::RecoveryStatus> response = co_await CallShard(shard, methods::kGetRecoveryStatus, request);
+    if (response.ok()) status = *response;
+    co_return response.status();
+  }
 
   static Task<> RunStep(Task<Status> step, ShardId& remaining_count, Future<Status> outcome) {
     Status status = co_await step;

@@ -213,6 +213,7 @@ class BackupWriter {
 Task<Result<CreateSummary>> CreateBackup(Context& context, std::shared_ptr<BackupDirectory> directory,
                                          CreateOptions options) {
   FIRN_CO_RETURN_IF_ERROR(co_await context.FetchLatestMap());
+  FIRN_CO_RETURN_IF_ERROR(co_await context.CheckNoShardIsHalted());
   BackupWriter writer(context, std::move(directory), options);
   co_return co_await writer.Run();
 }

@@ -4,8 +4,6 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "archive/undelete_marks.h"
-#include "backup/name_owners.h"
 #include "backup/reconcile.h"
 #include "meta/recovery/methods.h"
 #include "meta/recovery/path_restrictions.h"
@@ -51,11 +49,9 @@ class FindingResolver {
       FIRN_CO_RETURN_IF_ERROR(co_await SearchNames());
     context_.BeginStep("naming the adopted files", 0);
     for (const auto& [shard, state] : run_.GetStates()) {
-      if (!state.is_rollback()) FIRN_CO_RETURN_IF_ERROR(co_await AddUndeletes(shard));
       FIRN_CO_RETURN_IF_ERROR(
-          co_await VisitFindings(context_, shard, std::bind_front(&FindingResolver::AddNameCandidates, this)));
+          co_await VisitFindings(context_, shard, std::bind_front(&FindingResolver::CountCandidates, this)));
     }
-    name_owners_.ApplyUndeletes();
     for (const ShardId shard : run_.ListUnfinishedShards()) {
       FIRN_CO_RETURN_IF_ERROR(
           co_await VisitFindings(context_, shard, std::bind_front(&FindingResolver::ResolveBatch, this, shard)));
@@ -136,32 +132,20 @@ class FindingResolver {
     co_return Status();
   }
 
-  Task<Status> AddUndeletes(ShardId shard) {
-    std::map<Fid, pb::UndeleteMark> marks;
-    for (const NodeId node : GetArchiveSources(*context_.GetMap())) {
-      pb::ListUndeleteMarksRequest request;
-      for (request.set_after_fid(MakeFid(shard, run_.GetStates().at(shard).backup_fid_sequence()));;) {
-        const Result<pb::UndeleteMarks> page =
-            co_await context_.CallStorageNode(node, methods::kListUndeleteMarks, request);
-        FIRN_CO_RETURN_IF_ERROR(page);
-        if (page->marks().empty()) break;
-        request.set_after_fid(page->marks().rbegin()->fid());
-        for (const pb::UndeleteMark& mark : page->marks()) {
-          if (mark.last_deleted_fid() != 0) marks.try_emplace(mark.fid(), mark);
-        }
-      }
-    }
-    for (const auto& [fid, mark] : marks) name_owners_.AddUndelete(mark);
-    co_return Status();
-  }
-
-  Task<Status> AddNameCandidates(Findings page) {
+  Task<Status> CountCandidates(Findings page) {
     for (const Finding& finding : page.findings()) {
       if (finding.kind() == Finding::ADOPTED &&
           (finding.parent() == kRootFid || directories_.contains(finding.parent())))
-        name_owners_.AddCandidate(finding, (*page.mutable_adopted_contents())[finding.fid()]);
+        ++candidate_counts_[{finding.parent(), finding.name()}];
     }
     co_return Status();
+  }
+
+  // The number of adopted files with the name of `finding`, or 0 if that file cannot get it. No storage node records
+  // renames and unlinks, so nothing tells which of several has had the name last.
+  uint64_t GetCandidateCount(const Finding& finding) const {
+    const auto count = candidate_counts_.find(std::pair(finding.parent(), finding.name()));
+    return finding.kind() == Finding::ADOPTED && count != candidate_counts_.end() ? count->second : 0;
   }
 
   Task<Status> ResolveBatch(ShardId shard, Findings page) {
@@ -171,7 +155,7 @@ class FindingResolver {
     for (const Finding& finding : page.findings()) {
       if (LosesNames(finding)) own.add_unlinked_fids(finding.fid());
       if (finding.kind() != Finding::ADOPTED && finding.kind() != Finding::OLDER_VERSION) continue;
-      pb::RecoveryName& name = name_owners_.IsOwner(finding) ? *additions[GetShard(finding.parent())].add_added_names()
+      pb::RecoveryName& name = GetCandidateCount(finding) == 1 ? *additions[GetShard(finding.parent())].add_added_names()
                                                              : *lost_found.add_lost_found_names();
       name.set_parent(finding.parent());
       name.set_name(finding.name());
@@ -204,6 +188,7 @@ class FindingResolver {
       Finding& resolved = *own.add_resolved_findings() = finding;
       resolved.set_path(GetPath(finding));
       resolved.set_lost_found_path(lost_found_paths[finding.fid()]);
+      resolved.set_has_name_conflict(GetCandidateCount(finding) > 1 && !finding.name().empty());
     }
     FIRN_CO_RETURN_IF_ERROR(co_await run_.Reconcile(shard, std::move(own)));
     context_.AddProgress(page.findings_size());
@@ -246,7 +231,7 @@ class FindingResolver {
   bool has_findings_ = false;
   bool has_directories_ = false;
   std::map<Fid, SearchedFile> searched_files_;
-  NameOwners name_owners_;
+  absl::flat_hash_map<std::pair<Fid, std::string>, uint64_t> candidate_counts_;  // By directory and name.
   // They are recorded after the search, because their restrictions need the names of their ancestors.
   std::vector<std::pair<ShardId, Reconcile>> kept_names_;
   absl::flat_hash_map<Fid, std::pair<Fid, std::string>> directories_;  // The parent and the name of each.

@@ -79,14 +79,18 @@ Task<Status> VerifyPurgedImports(RecoveryRun& run, ShardId shard, NodeId node) {
 Task<Status> VerifyShard(RecoveryRun& run, ShardId shard) {
   for (const NodeId node : GetArchiveSources(*run.GetContext().GetMap()))
     FIRN_CO_RETURN_IF_ERROR(co_await VerifyPurgedImports(run, shard, node));
-  pb::VerifyFilesRequest request;
-  request.set_objects_after_fid(0);
-  FIRN_CO_RETURN_IF_ERROR(co_await VerifyRange(run, shard, request));
+  FIRN_CO_RETURN_IF_ERROR(co_await VerifyObjects(run, shard));
   FIRN_CO_RETURN_IF_ERROR(co_await VerifyDeletedFiles(run, shard));
   co_return co_await VerifyChunks(run, shard);
 }
 
 }  // namespace
+
+Task<Status> VerifyObjects(RecoveryRun& run, ShardId shard) {
+  pb::VerifyFilesRequest request;
+  request.set_objects_after_fid(0);
+  co_return (co_await VerifyRange(run, shard, request)).status();
+}
 
 Task<Status> VerifyFiles(RecoveryRun& run, uint64_t inode_count) {
   run.GetContext().BeginStep("verifying the files' content", inode_count);

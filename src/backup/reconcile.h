@@ -5,15 +5,27 @@
 // The steps that bring the unfinished shards of a run into agreement with the storage nodes. Each can be repeated.
 namespace firn::backup {
 
-// Gives the shards the archive copies that are newer than their metadata.
-Task<Status> AdoptCopies(RecoveryRun& run);
+using AdoptionBatches = std::map<ShardId, std::vector<pb::RecoveryCommand::Reconcile>>;
+
+// Gives the shards the archive copies that are newer than their metadata. Returns those of diverged histories whose
+// effect depends on whether the file's own content still exists. A rollback has none.
+Task<Result<AdoptionBatches>> AdoptCopies(RecoveryRun& run);
+// For the result of AdoptCopies, after VerifyFiles.
+Task<Status> AdoptDeferredCopies(RecoveryRun& run, AdoptionBatches adoptions);
 
 // Has the shards compare their files with the archive nodes and the data nodes, and counts the deleted files. A
 // restore also repeats the undeletes that are newer than the backup.
 Task<Status> VerifyFiles(RecoveryRun& run, uint64_t inode_count);
 
-// The part of VerifyFiles that concerns the data nodes.
+// The parts of VerifyFiles that concern the archive objects of existing files, and the data nodes.
+Task<Status> VerifyObjects(RecoveryRun& run, ShardId shard);
 Task<Status> VerifyChunks(RecoveryRun& run, ShardId shard);
+
+// Commits or aborts each transaction across shards as its coordinator would. Requires that all shards are halted.
+Task<Status> FinishTransactions(RecoveryRun& run);
+
+// Makes the names and the inodes of all shards agree, and gives each inode a path. Follows FinishTransactions.
+Task<Status> RepairNames(RecoveryRun& run);
 
 // Stores the paths of all findings. A restore also removes the names of the files whose content is gone, and names the
 // adopted ones.

@@ -2,7 +2,6 @@
 
 #include "admin/map_survey.h"
 #include "backup/reconcile.h"
-#include "cluster/meta_methods.h"
 #include "meta/recovery/methods.h"
 
 namespace firn::backup {
@@ -15,24 +14,15 @@ std::vector<ShardId> RecoveryRun::ListUnfinishedShards() const {
   return shards;
 }
 
-Task<Status> RecoveryRun::FetchStatus(ShardId shard, pb::RecoveryStatus& status) {
-  pb::RecoveryStatusRequest request;
-  request.set_map_version(map_version_);
-  const Result<pb::RecoveryStatus> response = co_await context_.CallShard(shard, methods::kGetRecoveryStatus, request);
-  if (response.ok()) status = *response;
-  co_return response.status();
-}
-
 Task<Result<RecoveryRun::Statuses>> RecoveryRun::FetchStatuses(OutdatedGroupPolicy policy) {
   FIRN_CO_RETURN_IF_ERROR(co_await FindNewestMap(context_.GetNetwork(), context_.GetConfig()));
   FIRN_CO_RETURN_IF_ERROR(co_await RestartOutdatedGroups(context_.GetNetwork(), context_.GetConfig(), policy));
   FIRN_CO_RETURN_IF_ERROR(co_await context_.FetchLatestMap());
   map_version_ = context_.GetMap()->version();
   FIRN_CO_RETURN_IF_ERROR(co_await WaitUntilStorageNodesHaveMap(context_.GetNetwork(), context_.GetConfig()));
-  Statuses statuses;
-  FIRN_CO_RETURN_IF_ERROR(
-      co_await context_.RunForEachShard([&](ShardId shard) { return FetchStatus(shard, statuses[shard]); }));
-  co_return statuses;
+  pb::RecoveryStatusRequest request;
+  request.set_map_version(map_version_);
+  co_return co_await context_.FetchStatuses(request);
 }
 
 Task<Status> RecoveryRun::Begin(ShardId shard, pb::RecoveryCommand::Begin begin) {
@@ -69,9 +59,7 @@ Task<Status> RecoveryRun::FinishShard(ShardId shard) {
   pb::RecoveryCommand command;
   *command.mutable_finish_with_totals() = totals_;
   FIRN_CO_RETURN_IF_ERROR(co_await Apply(shard, std::move(command)));
-  const Result<pb::ShardStatus> status = co_await context_.CallShard(shard, methods::kGetShardStatus, {});
-  FIRN_CO_RETURN_IF_ERROR(status);
-  co_return status->history_conflict().empty() ? Status() : Status(pb::CORRUPTED, status->history_conflict());
+  co_return co_await context_.CheckIsNotHalted(shard);
 }
 
 Task<Status> RecoveryRun::Finish() {

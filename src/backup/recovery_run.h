@@ -11,7 +11,7 @@ namespace firn::backup {
 // One run of `firn backup restore` or `firn accept-history`: the steps and the state that both have.
 class RecoveryRun {
  public:
-  using Statuses = std::map<ShardId, pb::RecoveryStatus>;
+  using Statuses = Context::Statuses;
 
   RecoveryRun(Context& context, Report& report) : context_(context), report_(report) {}
 
@@ -43,7 +43,6 @@ class RecoveryRun {
   Task<Status> Finish();
 
  private:
-  Task<Status> FetchStatus(ShardId shard, pb::RecoveryStatus& status);
   Task<Status> FinishShard(ShardId shard);
 
   Context& context_;

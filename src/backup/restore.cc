@@ -46,8 +46,10 @@ class Restorer {
     if (!is_finishing_) {
       context_.BeginStep("loading the backup", record_count_);
       FIRN_CO_RETURN_IF_ERROR(co_await RunForEachShard(&Restorer::LoadPages));
-      FIRN_CO_RETURN_IF_ERROR(co_await AdoptCopies(run_));
+      Result<AdoptionBatches> deferred_adoptions = co_await AdoptCopies(run_);
+      FIRN_CO_RETURN_IF_ERROR(deferred_adoptions);
       FIRN_CO_RETURN_IF_ERROR(co_await VerifyFiles(run_, inode_count_));
+      FIRN_CO_RETURN_IF_ERROR(co_await AdoptDeferredCopies(run_, *std::move(deferred_adoptions)));
       FIRN_CO_RETURN_IF_ERROR(co_await ResolveFindings(run_));
     }
     co_return co_await run_.Finish();

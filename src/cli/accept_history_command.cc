@@ -44,9 +44,9 @@ void AddAcceptHistoryCommand(CLI::App& app, ExitStatus& exit_status) {
   command.footer(
       R"(A shard halts when a data or archive node has seen changes that its metadata lacks. If the right metadata
 disks still exist, restart the metadata nodes on them instead. This command gives those changes up. Chunks and archive
-copies that only they named are deleted after purge_delay. It lists each file whose content is lost, or
-comes from a newer archive copy. All data and archive nodes must run. Unmount all clients first. Needs a metadata
-node's key.
+copies that only they named are deleted after purge_delay. It lists each file whose content is lost or
+comes from a newer archive copy, and each name that it repairs. All shards are halted meanwhile. All data and archive
+nodes must run. Unmount all clients first. Needs a metadata node's key.
 
 Example:
   firn accept-history --config /etc/firn/firn.toml)");

@@ -2,6 +2,7 @@
 
 #include <fmt/chrono.h>
 
+#include "backup/confirm.h"
 #include "backup/create.h"
 #include "backup/restore.h"
 #include "cli/arguments.h"
@@ -80,6 +81,7 @@ class PrintedReport final : public backup::Report {
                  {"size", finding.size()},
                  {finding.path().empty() ? "name" : "path", FormatLocation(finding)}};
     if (!finding.lost_found_path().empty()) line["lost_found_path"] = EscapeName(finding.lost_found_path());
+    if (finding.has_name_conflict()) line["has_name_conflict"] = true;
     if (finding.is_given_to_root()) line["is_given_to_root"] = true;
     PrintRecord(line, FormatFinding(finding));
     totals_[kind] = totals_[kind].get<uint64_t>() + 1;
@@ -192,6 +194,18 @@ ExitStatus RunRestore(const BackupOptions& options) {
   return RunOperation(options, BackupDirectory::Mode::kRead, std::bind_front(RestoreAndPrint, options));
 }
 
+ExitStatus RunConfirm(const ClusterFiles& files) {
+  const auto cluster = ClusterOperator::Connect(files);
+  if (!cluster.ok()) return ReportOperatorError(cluster.status());
+  const Result<Network*> network = (*cluster)->GetPrivilegedNetwork();
+  if (!network.ok()) return ReportStatus(network.status());
+  const Result<bool> has_recovery = (*cluster)->Run(backup::ConfirmRecovery(**network, (*cluster)->GetConfig()));
+  if (!has_recovery.ok()) return ReportStatus(has_recovery.status());
+  std::cout << (*has_recovery ? "The metadata is confirmed. The storage nodes delete what has been removed since.\n"
+                              : "The metadata has never been restored or rolled back.\n");
+  return ExitStatus::kSuccess;
+}
+
 CLI::App& AddSubcommand(CLI::App& group, const std::string& name, const std::string& description,
                         BackupOptions& options) {
   CLI::App& command = *group.add_subcommand(name, description);
@@ -208,7 +222,7 @@ void AddBackupCommand(CLI::App& app, ExitStatus& exit_status) {
   auto options = std::make_shared<BackupOptions>();
   CLI::App& group = *app.add_subcommand("backup", "Back up the metadata, or rebuild it after its loss");
   group.require_subcommand(1);
-  group.footer(R"(Both commands need a metadata node's key.
+  group.footer(R"(These commands need a metadata node's key.
 
 Example:
   firn backup create --config /etc/firn/firn.toml /backup/firn)");
@@ -241,6 +255,16 @@ is interrupted, run it again.
 Example:
   firn backup restore --config /etc/firn/firn.toml /backup/firn | tee report.txt)");
   restore.callback([options, &exit_status] { exit_status = RunRestore(*options); });
+
+  CLI::App& confirm = *group.add_subcommand("confirm", "Declare the last restore or rollback to be right");
+  AddConfigOptions(confirm, options->files)->required();
+  confirm.footer(
+      R"(For purge_delay after `firn backup restore` or `firn accept-history`, the deletion or release of an earlier file
+frees no space, so that another backup can still be restored. This command ends that period. It cannot be undone.
+
+Example:
+  firn backup confirm --config /etc/firn/firn.toml)");
+  confirm.callback([options, &exit_status] { exit_status = RunConfirm(options->files); });
 }
 
 }  // namespace firn

@@ -23,8 +23,9 @@ inline std::string FormatLocation(const pb::RecoveryFinding& finding) {
 }
 
 inline std::string FormatFinding(const pb::RecoveryFinding& finding) {
-  return fmt::format("{:<13} {}{}{}", GetKindName(finding), FormatLocation(finding),
+  return fmt::format("{:<13} {}{}{}{}", GetKindName(finding), FormatLocation(finding),
                      finding.lost_found_path().empty() ? "" : " -> " + EscapeName(finding.lost_found_path()),
+                     finding.has_name_conflict() ? " (several files have had this name)" : "",
                      finding.is_given_to_root() ? fmt::format(" (owner changed from {} to 0)", finding.uid()) : "");
 }
 

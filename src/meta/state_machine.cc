@@ -45,6 +45,7 @@ ShardStateMachine::Outcome ShardStateMachine::Apply(uint64_t index, pb::Command&
   state_.BeginEntry(GetIndexOffset(state_) + index, command.time(), command.version());
   Outcome outcome;
   if (command.has_recovery()) {
+    for (const pb::FinishIntent& finish : ListFinishedIntents(state_, command.recovery())) ApplyFinishIntent(finish);
     outcome.is_reloaded = ApplyRecoveryCommand(state_, intents_, command.recovery(), batch, outcome.result);
   } else if (IsRecovering(state_) && !command.has_history()) {
     outcome.result.set_error(pb::UNAVAILABLE);  // It was proposed before the restore began.

@@ -33,7 +33,6 @@ ClaimedFile::ClaimedFile(JobContext context, std::shared_ptr<ActiveClaim> claim)
   descriptor_.set_size(archive.attributes().size());
   descriptor_.set_parent(archive.parent());
   descriptor_.set_name(archive.name());
-  descriptor_.set_name_time(archive.name_time());
   if (archive.has_backup_id()) descriptor_.set_backup_id(archive.backup_id());
   if (archive.has_path_restrictions()) *descriptor_.mutable_path_restrictions() = archive.path_restrictions();
 }

@@ -1,4 +1,4 @@
-"""Which of several adopted files gets the name that all of their headers have (docs/backup.md)."""
+"""A restore keeps and reports all adopted files whose headers have one name, and chooses none (docs/backup.md)."""
 
 import itertools
 
@@ -6,6 +6,7 @@ import pytest
 
 from support.files import create_directories
 from support.marks import requires_root
+from support.recovery import read_conflicting_files
 from test_backup import create_backup, destroy_metadata, restore_backup
 from test_namespace import get_shard
 
@@ -23,11 +24,11 @@ def archive_text(cluster, path, text):
 
 def replace_metadata(cluster, *arguments):
     destroy_metadata(cluster)
-    restore_backup(cluster, *arguments)
+    return restore_backup(cluster, *arguments)[0]
 
 
 @pytest.mark.parametrize("change", ["rewrite", "replace"])
-def test_name_of_a_revived_file_gets_the_newest_content(cluster, change):
+def test_revived_file_and_its_successor_are_both_kept(cluster, change):
     path = cluster.mounts[0] / "file"
     archive_text(cluster, path, "first")
     create_backup(cluster)
@@ -43,11 +44,11 @@ def test_name_of_a_revived_file_gets_the_newest_content(cluster, change):
 
     replace_metadata(cluster)
 
-    assert path.read_text() == "third"
+    assert read_conflicting_files(path) == [b"second", b"third"]
     cluster.assert_fsck_passes()
 
 
-def test_file_from_another_shard_keeps_the_name_that_it_has_replaced(cluster):
+def test_replaced_file_and_its_replacement_from_another_shard_are_reported(cluster):
     directories = create_directories(cluster.mounts[0], 2)
     assert get_shard(directories[0]) != get_shard(directories[1])
     create_backup(cluster)
@@ -56,13 +57,14 @@ def test_file_from_another_shard_keeps_the_name_that_it_has_replaced(cluster):
         (source / "temporary").write_text("new")
         cluster.run_firn("hsm", "archive", "--wait", (source / "temporary").rename(target / "file"))
 
-    replace_metadata(cluster)
+    report = replace_metadata(cluster)
 
-    assert [(directory / "file").read_text() for directory in directories] == ["new", "new"]
+    assert [line["has_name_conflict"] for line in report.values()] == [True, True]
+    assert [read_conflicting_files(directory / "file") for directory in directories] == [[b"new", b"old"]] * 2
     cluster.assert_fsck_passes()
 
 
-def test_earlier_file_keeps_the_name_that_it_has_replaced(cluster):
+def test_replaced_file_does_not_get_the_name_of_an_earlier_file(cluster):
     directories = create_directories(cluster.mounts[0], 2)
     assert get_shard(directories[0]) != get_shard(directories[1])
     create_backup(cluster)
@@ -78,4 +80,4 @@ def test_earlier_file_keeps_the_name_that_it_has_replaced(cluster):
 
     replace_metadata(cluster)
 
-    assert [path.read_text() for path in targets.values()] == ["new"] * len(targets)
+    assert [read_conflicting_files(path) for path in targets.values()] == [[b"new", b"old"]] * len(targets)

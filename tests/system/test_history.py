@@ -8,6 +8,7 @@ import pytest
 
 from support.files import KIB, write_file
 from support.marks import requires_root
+from support.recovery import run_operator_command
 from support.stored_cluster import STORED_CLUSTER_DIRECTORY, load_cluster
 from support.waiting import wait_until
 from test_stored_formats import assert_digests, start_on_new_ports
@@ -78,6 +79,8 @@ def test_wrong_metadata_halts_the_cluster_until_the_right_disks_return(cluster, 
     assert "is halted" in status.stderr
     assert json.loads(status.stdout)["shards"][0]["halted"]
     assert cluster.run_firn("fsck", cluster.mounts[0], check=False).returncode != 0
+    backup = run_operator_command(cluster, "backup", "create", cluster.scratch_directory / "backup", check=False)
+    assert (backup.returncode, "is halted" in backup.stderr) == (1, True)
     time.sleep(DELETION_TIME)
     logs = cluster.read_logs()
     assert all("is halted" in logs[name] for name in ("data-0", "archive-0"))

@@ -60,3 +60,11 @@ def test_fsck_passes_without_a_drained_node(cluster, role):
     cluster.kill(cluster.get_process(f"{role}-0"))
 
     cluster.run_firn("fsck", cluster.mounts[0])
+
+
+def test_fsck_passes_beside_an_added_node_that_has_never_started(cluster):
+    write_file(cluster.mounts[0] / "resident", 100 * KIB)
+    run_operator_command(cluster, "node", "add", "data-9", "--role", "data", "--address", "127.0.0.1:1")
+    cluster.expected_down.add("data-9")
+
+    cluster.run_firn("fsck", cluster.mounts[0])

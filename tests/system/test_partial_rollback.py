@@ -1,5 +1,6 @@
 """Names that span two shards, of which `firn accept-history` rolls back only one."""
 
+import itertools
 import shutil
 import time
 from pathlib import Path
@@ -7,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from support.files import create_directories, write_file
-from support.marks import expect_failure, requires_root
+from support.marks import requires_root
 from support.recovery import POSITION_DELAY, run_operator_command
 
 pytestmark = [
@@ -23,8 +24,20 @@ def create_directory_on_each_shard(cluster):
     return directories[1], directories[2]
 
 
+def create_directory_on_shard(parent, shard):
+    for index in itertools.count():
+        path = parent / f"on-shard-{index}"
+        path.mkdir()
+        if path.stat().st_ino >> 48 == shard:
+            return path
+        path.rmdir()
+
+
 def roll_back_second_shard(cluster, change_names):
-    """Calls `change_names`, and gives up its effect on shard 2. Shard 1 keeps its part on meta-0."""
+    """Calls `change_names`, and gives up its effect on shard 2. Shard 1 keeps its part on meta-0.
+
+    Returns the kind and the path of each file in the report.
+    """
     cluster.stop_all()
     nodes = [cluster.get_process(name) for name in SECOND_SHARD_NODES]
     snapshots = [Path(shutil.copytree(node.data_dir, cluster.scratch_directory / node.name)) for node in nodes]
@@ -35,14 +48,14 @@ def roll_back_second_shard(cluster, change_names):
     for node, snapshot in zip(nodes, snapshots, strict=True):
         cluster.roll_back(node, snapshot)
     assert "shard 2 is halted" in cluster.run_firn("cluster", "up", "--dir", cluster.directory, check=False).stderr
-    run_operator_command(cluster, "accept-history")
+    report = run_operator_command(cluster, "accept-history").stdout
     cluster.start_all()
+    cluster.run_firn("fsck", cluster.mounts[0])
+    lines = (line.split() for line in report.splitlines() if not line.startswith("Shard"))
+    return [(kind, cluster.mounts[0] / path[1:]) for kind, path in lines]
 
 
-@pytest.mark.parametrize(
-    "spans_shards",
-    [False, pytest.param(True, marks=expect_failure("a partial rollback leaves two names with a link count of 1"))],
-)
+@pytest.mark.parametrize("spans_shards", [False, True])
 def test_removing_a_revived_name_keeps_the_renamed_file(cluster, spans_shards):
     first, second = create_directory_on_each_shard(cluster)
     source = second / "source"
@@ -58,7 +71,6 @@ def test_removing_a_revived_name_keeps_the_renamed_file(cluster, spans_shards):
     assert kept_path.read_bytes() == content
 
 
-@expect_failure("a name whose inode was rolled back gives EAGAIN permanently", raises=BlockingIOError)
 def test_name_of_a_rolled_back_file_can_be_removed(cluster):
     first, second = create_directory_on_each_shard(cluster)
 
@@ -66,6 +78,42 @@ def test_name_of_a_rolled_back_file_can_be_removed(cluster):
         (second / "file").touch()
         (second / "file").rename(first / "file")
 
-    roll_back_second_shard(cluster, create_and_move_file)
-    (first / "file").unlink(missing_ok=True)
+    assert roll_back_second_shard(cluster, create_and_move_file) == [("name_removed", first / "file")]
     first.rmdir()
+
+
+def test_inodes_whose_names_are_rolled_back_are_in_lost_found(cluster):
+    first, second = create_directory_on_each_shard(cluster)
+    content = write_file(first / "file", 100_000)
+    tree = create_directory_on_shard(first, 1)
+    (tree / "child").write_text("child")
+
+    def move_into_second():
+        (first / "file").rename(second / "file")
+        tree.rename(second / "tree")
+
+    report = roll_back_second_shard(cluster, move_into_second)
+
+    assert [(kind, path.parents[1]) for kind, path in report] == [("unnamed", cluster.mounts[0] / "lost+found/0")] * 2
+    file, tree = sorted((path for _, path in report), key=Path.is_dir)
+    assert (file.read_bytes(), (tree / "child").read_text()) == (content, "child")
+
+
+def test_directory_with_two_names_keeps_the_one_that_its_inode_records(cluster):
+    first, second = create_directory_on_each_shard(cluster)
+    tree = create_directory_on_shard(second, 1)
+    (tree / "child").write_text("child")
+
+    assert roll_back_second_shard(cluster, lambda: tree.rename(first / "tree")) == [("name_removed", tree)]
+    assert (first / "tree/child").read_text() == "child"
+
+
+def test_cycle_of_directories_is_in_lost_found(cluster):
+    _, second = create_directory_on_each_shard(cluster)
+    outer = create_directory_on_shard(cluster.mounts[0], 2)
+    inner = create_directory_on_shard(outer, 1)
+    (inner / "child").write_text("child")
+
+    roll_back_second_shard(cluster, lambda: outer.rename(inner.rename(second / "inner") / "outer"))
+
+    assert [path.read_text() for path in cluster.mounts[0].rglob("lost+found/**/child")] == ["child"]

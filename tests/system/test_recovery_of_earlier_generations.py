@@ -7,7 +7,7 @@ import pytest
 
 from support.errors import get_errno
 from support.files import KIB, write_file
-from support.marks import expect_failure, requires_root
+from support.marks import requires_root
 from support.recovery import (
     POSITION_DELAY,
     accept_metadata_disks,
@@ -48,10 +48,7 @@ def test_descriptor_opened_after_a_restore_has_no_write_error(cluster, has_reade
 
 
 @pytest.mark.cluster_options(**SMALL_CLUSTER, purge_delay="1s")
-@pytest.mark.parametrize(
-    "rolls_back",
-    [False, pytest.param(True, marks=expect_failure("a copy from after a rollback becomes a new inode"))],
-)
+@pytest.mark.parametrize("rolls_back", [False, True])
 def test_file_with_purged_content_keeps_its_links_in_a_restore(cluster, rolls_back):
     path = cluster.mounts[0] / "file"
     cluster.create_released_file(path.name, 200 * KIB)

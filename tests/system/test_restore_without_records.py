@@ -9,7 +9,7 @@ import pytest
 from support.archive_nodes import add_archive_node, run_node_command
 from support.files import KIB, MIB, assert_same_bytes, write_file
 from support.marks import expect_failure, requires_root
-from support.recovery import POSITION_DELAY
+from support.recovery import POSITION_DELAY, run_operator_command, wait_for_chunk_bytes
 from support.small_disks import move_to_small_disks
 from support.stored_cluster import STORED_CLUSTER_DIRECTORY, load_cluster
 from support.waiting import call_within, wait_until
@@ -72,15 +72,16 @@ def test_root_file_whose_header_cannot_tell_of_an_acl_is_adopted_for_its_owner_o
         assert (cluster.mounts[0] / name).stat().st_mode & (stat.S_IRWXG | stat.S_IRWXO) == 0
 
 
-@expect_failure("for purge_delay after a restore, releases free no space on the data disks", raises=OSError)
 @small_cluster
-def test_release_after_a_restore_makes_space_for_a_writer(cluster):
+def test_release_after_a_confirmed_restore_makes_space_for_a_writer(cluster):
     move_to_small_disks(cluster, cluster.list_processes("data"), 128 * MIB)
     write_file(cluster.mounts[0] / "earlier", 64 * MIB)
     create_backup(cluster)
     restore_on_empty_disks(cluster)
     cluster.archive_and_release(cluster.mounts[0] / "earlier")
-    time.sleep(POSITION_DELAY)
+    wait_until(lambda: cluster.get_status()["data"]["quarantined_chunks"] > 0, "the retention")
+    run_operator_command(cluster, "backup", "confirm")
+    wait_for_chunk_bytes(cluster, 0)
 
     content = write_file(cluster.mounts[0] / "later", 64 * MIB)
 

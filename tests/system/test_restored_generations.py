@@ -4,7 +4,7 @@ import pytest
 
 from support.files import KIB, append_bytes, list_regular_files, write_file
 from support.marks import requires_root
-from support.recovery import run_operator_command, swap_metadata_disks
+from support.recovery import read_conflicting_files, run_operator_command, swap_metadata_disks
 
 pytestmark = [
     requires_root,
@@ -67,7 +67,7 @@ def test_copy_from_the_wrong_backup_becomes_a_separate_file(cluster):
 
 
 @pytest.mark.parametrize("generation", [1, 0])
-def test_undeleted_generation_keeps_its_name(cluster, generation):
+def test_undeleted_generation_is_kept_beside_the_other(cluster, generation):
     path = cluster.mounts[0] / "file"
     create_backup(cluster)
     contents = (b"first", b"second")
@@ -80,4 +80,4 @@ def test_undeleted_generation_keeps_its_name(cluster, generation):
     cluster.run_firn("undelete", "--fid", fids[generation], path)
 
     restore_backup(cluster, 1)
-    assert path.read_bytes() == contents[generation]
+    assert read_conflicting_files(path) == list(contents)

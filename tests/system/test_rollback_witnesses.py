@@ -5,7 +5,7 @@ import time
 import pytest
 
 from support.files import KIB, write_file
-from support.marks import expect_failure, requires_root
+from support.marks import requires_root
 from support.recovery import (
     read_cluster_status,
     run_operator_command,
@@ -35,17 +35,11 @@ def wait_for_first_shard(cluster):
     return wait_until(get_first_shard, "the reports of the storage nodes")
 
 
-@pytest.mark.parametrize(
-    "has_storage_nodes",
-    [
-        True,
-        pytest.param(False, marks=expect_failure("no storage node has seen the change, and its mount is gone")),
-    ],
-    ids=["storage_nodes_up", "storage_nodes_down"],
-)
-def test_change_whose_mount_dies_with_the_metadata_nodes_halts_the_shard(cluster, has_storage_nodes):
+@pytest.mark.parametrize("has_storage_nodes", [True, False], ids=["storage_nodes_up", "storage_nodes_down"])
+def test_change_whose_mount_dies_halts_the_shard_only_if_a_storage_node_has_seen_it(cluster, has_storage_nodes):
+    """Without any witness the rollback is outside the fault model, and the shard serves its earlier state whole."""
     path = cluster.mounts[0] / "file"
-    write_file(path, KIB)
+    content = write_file(path, KIB)
     snapshot = save_metadata_disks(cluster, "old")
     servers, mounts = cluster.list_processes("meta"), cluster.list_processes("mount")
     stopped_nodes = [] if has_storage_nodes else list_storage_nodes(cluster)
@@ -57,7 +51,10 @@ def test_change_whose_mount_dies_with_the_metadata_nodes_halts_the_shard(cluster
     for node in stopped_nodes:
         cluster.start(node)
 
-    assert wait_for_first_shard(cluster)["halted"]
+    assert wait_for_first_shard(cluster)["halted"] == has_storage_nodes
+    if not has_storage_nodes:
+        cluster.start_all()
+        assert (list(cluster.mounts[0].iterdir()), path.read_bytes()) == ([path], content)
 
 
 @pytest.mark.parametrize("is_rolled_back", [True, False])

@@ -14,7 +14,7 @@ import pytest
 from support.errors import get_errno
 from support.manifest import run_import
 from support.marks import expect_failure, requires_root
-from support.recovery import run_operator_command, swap_metadata_disks
+from support.recovery import read_conflicting_files, run_operator_command, swap_metadata_disks
 from support.usage import read_usage
 
 pytestmark = [
@@ -103,11 +103,8 @@ def test_project_move_ends_after_a_restore(cluster, is_moving):
     assert usage["project", project.stat().st_ino].files == usage["user", 0].files - 1
 
 
-@pytest.mark.parametrize(
-    "is_renamed",
-    [False, pytest.param(True, marks=expect_failure("a renamed file takes the name of an undeleted one"))],
-)
-def test_undeleted_file_keeps_the_name_of_its_renamed_replacement(cluster, is_renamed):
+@pytest.mark.parametrize("is_renamed", [False, True])
+def test_undeleted_file_and_its_replacement_are_both_kept(cluster, is_renamed):
     run_operator_command(cluster, "backup", "create", cluster.scratch_directory / "backup")
     path = cluster.mounts[0] / "file"
     for content in (b"original", b"replacement"):
@@ -121,7 +118,7 @@ def test_undeleted_file_keeps_the_name_of_its_renamed_replacement(cluster, is_re
         path.unlink()
     cluster.run_firn("undelete", "--fid", fid, path)
     restore_backup(cluster)
-    assert path.read_bytes() == b"original"
+    assert read_conflicting_files(path) == [b"original", b"replacement"]
 
 
 @pytest.mark.cluster_options(shards=1, meta_threads=1, movers=1, mounts=2, purge_delay="1h")

@@ -78,7 +78,6 @@ Task<> DescribeClaims(LeaderContext& context, pb::ClaimResponse& response, TimeP
       archive.set_parent(inode->parents(0));
       archive.clear_name();
     }
-    archive.set_name_time(GetWallTime());
     archive.set_backup_id(context.GetState().header().recovery().backup_id());
     parents.insert(archive.parent());
     if (inode) links.AddFile(*inode, archive.parent(), *archive.mutable_path_restrictions());

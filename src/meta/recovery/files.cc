@@ -3,6 +3,7 @@
 
 #include "common/checksum.h"
 #include "common/sparse_map.h"
+#include "common/usage.h"
 #include "meta/hsm/detached_objects.h"
 #include "meta/hsm/file_actions.h"
 #include "meta/namespace/undelete.h"
@@ -11,6 +12,8 @@
 #include "meta/state/archive_state.h"
 #include "meta/state/history.h"
 #include "meta/state/layout.h"
+#include "meta/state/parents.h"
+#include "meta/state/projects.h"
 #include "meta/state/versions.h"
 
 namespace firn::meta {
@@ -180,10 +183,6 @@ void CreateAdoptedFile(ShardState& state, const pb::RecoveryCommand::Adoption& a
   state.mutable_counters().set_files(state.header().counters().files() + 1);
   RecordAdoption(state, inode, descriptor.parent(), descriptor.name());
   RequireRestrictions(state, attributes.fid(), descriptor);
-  if (std::optional<Finding> finding = GetFinding(state, attributes.fid()); finding && descriptor.name_time() != 0) {
-    finding->set_name_time(descriptor.name_time());
-    PutFinding(state, *finding);
-  }
 }
 
 // Orders the content of the copy against that of the file.
@@ -209,13 +208,14 @@ bool IsBetterFallback(const ShardState& state, const pb::CopyDescriptor& descrip
          GetStoredVersion(descriptor.data_version()) >= GetStoredVersion(inode.hsm().archived_data_version());
 }
 
-void UpdateKnownFile(ShardState& state, pb::Inode& inode, const pb::RecoveryCommand::Adoption& adoption) {
+void UpdateKnownFile(ShardState& state, pb::Inode& inode, const pb::RecoveryCommand::Adoption& adoption,
+                     bool replaces_lost_content = false) {
   const pb::CopyDescriptor& descriptor = adoption.copy_descriptor();
   const std::strong_ordering order = CompareContent(state, descriptor, inode.attributes());
   if (order < 0 && !IsBetterFallback(state, descriptor, inode)) return;
   const pb::Action action = EndActions(state, inode);
   AttachObject(state, inode, adoption);
-  if (IsRollback(state)) state.Delete(MakeFindingKey(inode.attributes().fid()));
+  if (IsRollback(state) || replaces_lost_content) state.Delete(MakeFindingKey(inode.attributes().fid()));
   if (order > 0) {
     SetDescribedAttributes(state, descriptor, *inode.mutable_attributes());
     ReplaceContent(
@@ -282,7 +282,11 @@ void AdoptObject(ShardState& state, const pb::RecoveryCommand::Adoption& adoptio
   } else if (GetDivergedGeneration(state.header().recovery(), adoption.copy_descriptor()) == 0) {
     UpdateKnownFile(state, *inode, adoption);
   } else if (!state.Get(hsm::MakeDetachedObjectKey(adoption.object().id()))) {  // The command may be a repeat.
-    CreateAdoptedFile(state, adoption, /*needs_new_fid=*/true);
+    if (adoption.is_only_candidate() && GetFinding(state, fid).value_or(Finding()).kind() == Finding::LOST) {
+      UpdateKnownFile(state, *inode, adoption, /*replaces_lost_content=*/true);
+    } else {
+      CreateAdoptedFile(state, adoption, /*needs_new_fid=*/true);
+    }
   }
 }
 
@@ -388,6 +392,10 @@ void PutFinding(ShardState& state, const Finding& finding) {
   state.Put(MakeFindingKey(finding.fid()), finding.SerializeAsString());
 }
 
+void AddFinding(ShardState& state, const Finding& finding) {
+  if (!GetFinding(state, finding.fid())) PutFinding(state, finding);
+}
+
 void RecordFindingName(ShardState& state, const pb::RecoveryName& name) {
   EnforceRestrictions(state, name);
   std::optional<Finding> finding = GetFinding(state, name.fid());
@@ -422,6 +430,29 @@ void HandleAddedName(ShardState& state, const pb::RecoveryName& name) {
   const Finding finding = GetFinding(state, name.fid()).value_or(Finding());
   if (finding.has_required_restrictions() && !finding.is_undeleted())
     inode->set_hsm_flags(inode->hsm_flags() | (name.hsm_flags() & pb::HSM_NO_RELEASE));
+  state.PutInode(*inode);
+}
+
+void RelinkInode(ShardState& state, const pb::RecoveryCommand::Relink& relink) {
+  std::optional<pb::Inode> inode = state.GetInode(relink.fid());
+  if (!inode || inode->attributes().link_count() == 0 || relink.parents().empty()) return;
+  pb::Attributes& attributes = *inode->mutable_attributes();
+  if (S_ISDIR(attributes.mode())) {
+    attributes.set_parent(relink.parents(0));
+    attributes.set_sharing_time(state.entry_time());
+  } else {
+    for (uint32_t count = 1; const Fid parent : relink.parents()) {
+      pb::Step::ChangeLinks step;
+      step.set_delta(1);
+      step.set_added_parent(parent);
+      attributes.set_link_count(count++);
+      UpdateParents(state, step, *inode);
+    }
+    inode->set_may_span_projects(attributes.link_count() > 1);
+  }
+  attributes.set_ctime(state.entry_time());
+  if (!IsProjectDirectory(attributes)) ChangeProject(state, *inode, relink.project());
+  QueueProjectReview(state, *inode);
   state.PutInode(*inode);
 }
 

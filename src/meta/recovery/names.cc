@@ -78,7 +78,7 @@ pb::RecoveryName AddName(ShardState& state, pb::RecoveryName name) {
   if (!parent || !S_ISDIR(parent->attributes().mode()) || !ValidateName(name.name()).ok()) return {};
   const std::optional<pb::DirectoryEntry> entry = state.GetEntry(name.parent(), name.name());
   if (entry && entry->fid() != name.fid()) return {};
-  if (!entry) AddEntry(state, name.parent(), name.name(), name.fid(), S_IFREG);
+  if (!entry) AddEntry(state, name.parent(), name.name(), name.fid(), name.type() == 0 ? S_IFREG : name.type());
   name.set_project(parent->attributes().project());
   name.set_hsm_flags(parent->hsm_flags());
   return name;

@@ -38,7 +38,9 @@ void BeginRecovery(ShardState& state, const pb::RecoveryCommand::Begin& begin, W
   pb::ShardHeader& header = state.mutable_header();
   pb::RecoveryState recovery = begin.is_rollback() ? DescribeBackup(header) : pb::RecoveryState();
   if (begin.header().empty()) {
-    DropFindings(batch);
+    // An interrupted run has finished this shard, and perhaps not reported its findings.
+    const bool has_unreported_findings = header.recovery().is_rollback() && header.recovery().has_totals();
+    if (!begin.joins_rollback() || !has_unreported_findings) DropFindings(batch);
   } else {
     auto restored = ParseStored<pb::ShardHeader>(begin.header());
     recovery = DescribeBackup(restored);
@@ -66,7 +68,7 @@ void ApplyBegin(ShardState& state, const pb::RecoveryCommand& command, WriteBatc
     if (has_conflict) BeginGeneration(state, 0);
   } else {
     const bool is_restoring = IsRecovering(state) && !recovery.is_rollback();
-    if (is_restoring || !(begin.is_rollback() ? has_conflict : IsEmptyShard(state))) return;
+    if (is_restoring || !(begin.is_rollback() ? has_conflict || begin.joins_rollback() : IsEmptyShard(state))) return;
     BeginRecovery(state, begin, batch);
   }
   state.mutable_header().mutable_recovery()->set_run_id(command.run_id());
@@ -105,6 +107,8 @@ void Reconcile(ShardState& state, const pb::RecoveryCommand::Reconcile& command,
   for (const Fid fid : command.fids_with_lost_chunks()) HandleLostChunks(state, fid);
   for (const auto& relocation : command.relocations()) ApplyExtentRelocation(state, relocation);
   HandleLostChunks(state, command.lost_chunks());
+  for (const auto& finding : command.added_findings()) AddFinding(state, finding);
+  for (const auto& relink : command.relinks()) RelinkInode(state, relink);
   for (const auto& name : command.recorded_names()) RecordFindingName(state, name);
   for (const auto& name : command.removed_names()) RemoveName(state, name);
   for (const Fid fid : command.unlinked_fids()) HandleRemovedNames(state, fid);
@@ -161,11 +165,24 @@ bool IsEmptyShard(const ShardState& state) {
   return record_count <= root_count;
 }
 
+std::vector<pb::FinishIntent> ListFinishedIntents(const ShardState& state, const pb::RecoveryCommand& command) {
+  const pb::RecoveryState& recovery = state.header().recovery();
+  if (recovery.phase() != pb::RecoveryState::RECONCILING || command.run_id() != recovery.run_id()) return {};
+  std::vector<pb::FinishIntent> finishes;
+  for (const std::string& bytes : command.reconcile().finished_intents())
+    finishes.push_back(ParseStored<pb::FinishIntent>(bytes));
+  return finishes;
+}
+
 bool ApplyRecoveryCommand(ShardState& state, IntentTable& intents, const pb::RecoveryCommand& command,
                           WriteBatch& batch, pb::CommandResult& result) {
   const pb::RecoveryState::Phase phase = state.header().recovery().phase();
   const uint32_t generation = state.header().recovery().generation();
-  if (command.has_begin()) {
+  if (command.has_confirm_generation()) {
+    if (!IsHalted(state) && command.confirm_generation() == state.header().history().position().generation())
+      state.mutable_header().mutable_history()->mutable_position()->set_confirmed_generation(
+          command.confirm_generation());
+  } else if (command.has_begin()) {
     ApplyBegin(state, command, batch);
   } else if (phase == pb::RecoveryState::FINISHED) {
     if (command.drop_findings()) {

@@ -9,6 +9,9 @@ namespace firn::meta {
 // Whether the shard has nothing that a restore would replace.
 bool IsEmptyShard(const ShardState& state);
 
+// The intents that `command` ends, which the state machine does as in any other entry.
+std::vector<pb::FinishIntent> ListFinishedIntents(const ShardState& state, const pb::RecoveryCommand& command);
+
 // Adds to `batch` the changes that bypass `state`, because no counter or index may be derived from them again. If it
 // returns true, what is kept in memory must be loaded again after the entry.
 bool ApplyRecoveryCommand(ShardState& state, IntentTable& intents, const pb::RecoveryCommand& command,
@@ -31,11 +34,13 @@ void HandleLostChunks(ShardState& state, Fid fid);
 // Does the same for each file that still needs one of `chunks`.
 void HandleLostChunks(ShardState& state, const google::protobuf::RepeatedPtrField<pb::ChunkId>& chunks);
 void PutFinding(ShardState& state, const pb::RecoveryFinding& finding);
+// Keeps an earlier finding of the same FID.
+void AddFinding(ShardState& state, const pb::RecoveryFinding& finding);
 void RecordFindingName(ShardState& state, const pb::RecoveryName& name);
 void HandleRemovedNames(ShardState& state, Fid fid);
 void HandleAddedName(ShardState& state, const pb::RecoveryName& name);
+void RelinkInode(ShardState& state, const pb::RecoveryCommand::Relink& relink);
 
-// Newer files come first, so that they get a name that several have had.
 inline std::string MakeFindingKey(Fid fid) { return MakeKey(Table::kFinding, ~fid); }
 
 // ---- In names.cc. The inodes of the files, which may be on other shards, do not change.

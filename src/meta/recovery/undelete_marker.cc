@@ -2,9 +2,7 @@
 
 #include "archive/undelete_marks.h"
 #include "common/retry_delays.h"
-#include "meta/hsm/records.h"
 #include "meta/recovery/path_restrictions.h"
-#include "meta/state/deletions.h"
 
 namespace firn::meta {
 namespace {
@@ -13,23 +11,6 @@ constexpr int kMarksPerBatch = 1024;
 constexpr Duration kBatchDelay = 50ms;
 constexpr Duration kStoreTimeout = 5s;
 constexpr Duration kPathTimeout = 3s;
-constexpr int kMaxScannedDeletionCount = 64;
-
-// The FID in the object id of the archived file that was last deleted under the name of `request`. Returns 0 if
-// none was deleted after the file of `request`.
-Fid FindLastDeletedFid(const ShardState& state, const pb::Undelete& request) {
-  Fid fid = 0;
-  int scanned_count = 0;
-  state.Scan(MakeDeletionKey(request.parent(), request.id().name(), UINT64_MAX),
-             MakeDeletionKey(request.parent(), request.id().name(), request.id().sequence()),
-             [&](std::string_view /*key*/, std::string_view value) {
-               const auto record = ParseStored<pb::DeletionRecord>(value);
-               if (record.inode().hsm().has_object() && record.inode().attributes().link_count() == 0)
-                 fid = hsm::GetObject(record.inode()).id().fid();
-               return fid == 0 && ++scanned_count < kMaxScannedDeletionCount;
-             });
-  return fid;
-}
 
 }  // namespace
 
@@ -49,7 +30,6 @@ Task<pb::UndeleteMarks> UndeleteMarker::AddRestrictions(pb::UndeleteMarks marks)
   std::set<Fid> parents;
   for (pb::UndeleteMark& mark : *marks.mutable_marks()) {
     pb::Undelete& request = requests.emplace_back(ParseStored<pb::Undelete>(mark.request()));
-    mark.set_last_deleted_fid(FindLastDeletedFid(state, request));
     const std::shared_ptr<const pb::Inode> inode = state.GetSharedInode(mark.fid());
     if (inode && !inode->parents().empty() && std::ranges::count(inode->parents(), request.parent()) == 0) {
       request.set_parent(inode->parents(0));

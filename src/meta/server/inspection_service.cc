@@ -107,7 +107,7 @@ Task<Result<pb::ClientList>> InspectionService::ListClients(const CallContext& /
 Task<Result<pb::ScanShardResponse>> InspectionService::ScanShard(const CallContext& /*context*/,
                                                                  const pb::ScanShardRequest& request) {
   FIRN_CO_RETURN_IF_ERROR(co_await core_.ConfirmLeadership());
-  FIRN_CO_RETURN_IF_ERROR(core_.CheckHistory());
+  if (!request.is_for_recovery()) FIRN_CO_RETURN_IF_ERROR(core_.CheckHistory());
   const ShardState& state = core_.GetState();
   const std::string begin = request.cursor().empty() ? MakeKey(Table::kInode) : request.cursor();
   const auto table = static_cast<Table>(begin.front());

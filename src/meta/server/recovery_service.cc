@@ -68,6 +68,13 @@ Task<Result<pb::RecoveryStatus>> RecoveryService::GetRecoveryStatus(const CallCo
   *status.mutable_state() = core_.GetState().header().recovery();
   status.set_is_empty(IsEmptyShard(core_.GetState()));
   status.set_has_conflict(!history.conflicts().empty());
+  status.set_generation(history.position().generation());
+  if (!request.includes_transactions()) co_return status;
+  for (const auto& [index, intent] : core_.GetIntents().GetIntents()) (*status.mutable_intents())[index] = intent;
+  core_.GetState().ScanPrefix(MakeKey(Table::kDecision), [&](std::string_view /*key*/, std::string_view value) {
+    *status.add_decisions() = ParseStored<pb::Decision>(value);
+    return true;
+  });
   co_return status;
 }
 
@@ -245,15 +252,6 @@ Task<Result<pb::ListFindingsResponse>> RecoveryService::ListFindings(const CallC
                           *response.add_findings() = ParseStored<pb::RecoveryFinding>(value);
                           return std::cmp_less(response.findings_size(), kFilesPerEntry);
                         });
-  for (const pb::RecoveryFinding& finding : response.findings()) {
-    if (finding.kind() != pb::RecoveryFinding::ADOPTED) continue;
-    const std::shared_ptr<const pb::Inode> inode = core_.GetState().GetSharedInode(finding.fid());
-    if (!inode) continue;
-    pb::ListFindingsResponse::Content& content = (*response.mutable_adopted_contents())[finding.fid()];
-    *content.mutable_object() = inode->hsm().object().id();
-    if (content.object().fid() == 0) content.mutable_object()->set_fid(finding.fid());
-    content.set_mtime(inode->attributes().mtime());
-  }
   co_return response;
 }
 

@@ -62,6 +62,14 @@ def accept_metadata_disks(cluster, source):
     return report
 
 
+def read_conflicting_files(path):
+    """The sorted contents of the files that a restore has put into lost+found, because several had the name `path`."""
+    assert not path.exists()
+    root = next(parent for parent in path.parents if parent.is_mount())
+    files = root.glob(f"lost+found/*/{path.parent.stat().st_ino}/*")
+    return sorted(file.read_bytes() for file in files if path.name in (file.name, file.stem))
+
+
 def pause_running_archive(cluster, path):
     """Requests an archive of `path`. For the duration of a with block, its attempt stays running."""
     cluster.run_firn("hsm", "archive", path)

@@ -4,6 +4,7 @@
 #include "admin/fsck.h"
 #include "admin/status.h"
 #include "backup/accept_history.h"
+#include "backup/confirm.h"
 #include "client/deleted_name_reader.h"
 #include "cluster/map_methods.h"
 #include "cluster/meta_methods.h"
@@ -107,14 +108,21 @@ class HistoryTest : public HsmClusterTest {
             .ok());
   }
 
-  void Accept() {
-    backup::Report report;
+  struct CountingReport : backup::Report {
+    void AddFile(const pb::RecoveryFinding& /*finding*/) override { ++finding_count; }
+    int finding_count = 0;
+  };
+
+  // Returns the number of files in the report.
+  int Accept() {
+    CountingReport report;
     const Status status = world
                               .Run(operator_process, backup::AcceptHistory(operator_process.GetNetwork(), config,
                                                                            /*allows_empty_shards=*/false, report))
                               .status();
-    ASSERT_TRUE(status.ok()) << status.ToString();
+    EXPECT_TRUE(status.ok()) << status.ToString();
     world.RunFor(20s);
+    return report.finding_count;
   }
 
   std::vector<sim::Process*> ListStorageNodes() {
@@ -263,6 +271,80 @@ TEST_F(HistoryTest, AcceptedRollbackQuarantinesForThePurgeDelayAndIssuesNewFids)
     EXPECT_EQ(std::ranges::count(lost_files, file.fid(), &pb::HsmFile::fid), 0);
   }
   ExpectReadable(old_files);
+}
+
+// The parameter is the number of milliseconds of renames before the disk images are taken.
+class RollbackUnderRenamesTest : public HistoryTest, public testing::WithParamInterface<int> {
+ protected:
+  static constexpr size_t kFileCount = 30;
+
+  Task<> MoveBetweenShards(pb::HsmFile file, std::vector<Fid> directories, TimePoint end_time) {
+    for (Fid parent = file.parent(); GetNow() < end_time;) {
+      const Fid target = world.GetRandom().Choose(directories);
+      EXPECT_TRUE((co_await client->Rename(caller, parent, file.name(), target, file.name(), {})).ok());
+      parent = target;
+    }
+  }
+
+  // Returns the images that `nodes` had while transactions were open.
+  Images RunRenames(const Files& files, const std::vector<sim::Process*>& nodes) {
+    const std::vector<Fid> directories = {files[0].parent(), files[1].parent(), files[2].parent()};
+    for (const pb::HsmFile& file : files) tasks.Spawn(MoveBetweenShards(file, directories, GetNow() + 500ms));
+    world.RunFor(GetParam() * 1ms);
+    Images images = TakeImages(nodes);
+    world.Run(tasks.WaitUntilAtMost(0));
+    world.RunFor(5s);
+    return images;
+  }
+
+  void ExpectAllFiles(const Files& files) {
+    EXPECT_TRUE(IsFsckClean());
+    EXPECT_EQ(SumCounter(&pb::ShardCounters::files), kFileCount);
+    ExpectReadable(files);
+  }
+};
+
+TEST_P(RollbackUnderRenamesTest, AllShardsEndTheirTransactionsAtomically) {
+  StartCluster();
+  const Files files = CreateFiles(kFileCount, kFileSize);
+  ReplaceMetadata(RunRenames(files, meta_nodes));
+  EXPECT_EQ(Accept(), 0);
+  ExpectAllFiles(files);
+}
+
+TEST_P(RollbackUnderRenamesTest, OneShardLosesNoFile) {
+  config.nodes = sim::MakeClusterConfig({.meta_count = 4, .shard_count = kShardCount}).nodes;
+  StartCluster();
+  const Files files = CreateFiles(kFileCount, kFileSize);
+  const Images old_images = RunRenames(files, meta_nodes);
+  Images images = TakeImages(meta_nodes);
+  std::copy(old_images.begin() + 1, old_images.end(), images.begin() + 1);
+  ReplaceMetadata(std::move(images));
+  ASSERT_EQ(ListHaltedShards(), std::vector<ShardId>{2});
+  EXPECT_GT(Accept(), 0);
+  ExpectAllFiles(files);
+}
+
+INSTANTIATE_TEST_SUITE_P(, RollbackUnderRenamesTest, testing::Values(20, 53, 101));
+
+TEST_F(HistoryTest, ConfirmationDeletesRemovedChunksAndKeepsThoseOfLostChanges) {
+  StartCluster();
+  const Files old_files = CreateFiles(kShardCount, kFileSize);
+  world.RunFor(5s);
+  Images old_images = TakeImages(meta_nodes);
+  CreateFiles(kShardCount, kFileSize);
+  world.RunFor(5s);
+  ReplaceMetadata(std::move(old_images));
+  Accept();
+  Unlink(old_files);
+  world.RunFor(20s);
+  EXPECT_EQ(CountStoredItems(), (StoredCounts{18, 0, 18, 0}));
+  data_nodes[0]->Crash();
+  world.RunFor(1s);
+  data_nodes[0]->Start();
+  EXPECT_TRUE(*world.Run(operator_process, backup::ConfirmRecovery(operator_process.GetNetwork(), config)));
+  world.RunFor(10s);
+  EXPECT_EQ(CountStoredItems(), (StoredCounts{9, 0, 9, 0}));
 }
 
 TEST_F(HistoryTest, AcceptanceDoesNotCoverALaterRollback) {
