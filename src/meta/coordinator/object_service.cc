@@ -47,7 +47,8 @@ Task<std::vector<pb::ReleaseCheck>> ObjectService::ConfirmCopies(std::vector<Fid
   for (size_t index = 0; index < fids.size(); ++index) {
     checks[index].set_error(pb::NOT_ARCHIVED);
     const std::optional<pb::Inode> inode = context_.GetState().GetInode(fids[index]);
-    if (!inode || !IsArchivedAndClean(*inode) || inode->attributes().is_released()) continue;
+    if (!inode || !IsArchivedAndClean(*inode)) continue;
+    if (inode->attributes().is_released() && inode->extent_count() == 0) continue;
     objects.push_back(GetObject(*inode));
     object_checks.push_back(&checks[index]);
   }

@@ -62,13 +62,19 @@ void ApplyRelocation(ShardState& state, const pb::RelocateObjectsRequest::Reloca
 
 void ApplyLostChunk(ShardState& state, const pb::LostChunkList::Item& item) {
   std::optional<pb::Inode> inode = state.GetInode(item.chunk().fid());
-  if (!inode || !IsArchivedAndClean(*inode) || inode->attributes().is_released()) return;
-  if (!NamesObject(*inode, item.confirmed_object())) return;
+  if (!inode || !IsArchivedAndClean(*inode) || !NamesObject(*inode, item.confirmed_object())) return;
+  const bool is_partly_restored = inode->attributes().is_released();
+  if (is_partly_restored && state.entry_version() < pb::COMMAND_VERSION_FORMAT_4) return;
   if (!state.Get(MakeKey(Table::kChunk, ChunkId::FromProto(item.chunk())))) return;
   FileActions actions(state, *inode);
-  actions.EndAll(pb::IO_ERROR);  // A clean file has an archive only to get its second copy.
-  actions.Store();
+  if (!is_partly_restored) {
+    actions.EndAll(pb::IO_ERROR);  // A clean file has an archive only to get its second copy.
+  } else if (actions.IsRunning()) {
+    actions.FailAttempt(pb::CANCELED);  // The next attempt restores the whole file.
+  }
   ReleaseContent(state, *inode);
+  if (actions.action().restore_id() != 0) actions.UpdateReservation();
+  actions.Store();
   state.PutInode(*inode);
 }
 

@@ -390,6 +390,30 @@ TEST_F(FragmentedLayoutTest, SwapDoesNotReferToAChunkThatWasFreedBetweenItsSteps
   CheckState();
 }
 
+TEST_F(FragmentedLayoutTest, LostChunkOfAnUnfinishedSwapRestartsTheRestore) {
+  constexpr uint64_t kSize = 30'000;
+  Write({{0, kSize}});
+  Release();
+  ChangeInode([](ShardState& /*state*/, pb::Inode& inode) {
+    inode.mutable_hsm()->set_archived_data_version(inode.attributes().data_version());
+  });
+  ApplyCounted(StartRestore(/*chunk_size=*/1));
+  const uint64_t released_length = GetInode(fid).released_length();
+  ASSERT_TRUE(released_length != 0 && released_length < kSize);
+
+  pb::Command command;
+  pb::LostChunkList::Item& item = *command.mutable_hsm()->mutable_release_lost_files()->add_items();
+  *item.mutable_chunk() = ReadExtents().back().chunk();
+  item.mutable_confirmed_object()->set_fid(fid);
+  ApplyCounted(command);
+
+  EXPECT_EQ(GetInode(fid).released_length(), kSize);
+  EXPECT_EQ(GetInode(fid).attributes().action(), pb::ACTION_RESTORE);
+  FinishCleanup();
+  FinishRestore(StartRestore(/*chunk_size=*/1));
+  CheckState();
+}
+
 TEST_F(FragmentedLayoutTest, RelocationKeepsLaterChanges) {
   Write({{0, 1000}});
   Write({{100, 1000}});
