@@ -7,7 +7,6 @@
 
 #include "admin/namespace_scan.h"
 #include "cluster/cluster_map.h"
-#include "cluster/cluster_map.h"
 #include "common/checksum.h"
 #include "data/data_methods.h"
 #include "io/task_scope.h"

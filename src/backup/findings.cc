@@ -155,8 +155,9 @@ class FindingResolver {
     for (const Finding& finding : page.findings()) {
       if (LosesNames(finding)) own.add_unlinked_fids(finding.fid());
       if (finding.kind() != Finding::ADOPTED && finding.kind() != Finding::OLDER_VERSION) continue;
-      pb::RecoveryName& name = GetCandidateCount(finding) == 1 ? *additions[GetShard(finding.parent())].add_added_names()
-                                                             : *lost_found.add_lost_found_names();
+      pb::RecoveryName& name = GetCandidateCount(finding) == 1
+                                   ? *additions[GetShard(finding.parent())].add_added_names()
+                                   : *lost_found.add_lost_found_names();
       name.set_parent(finding.parent());
       name.set_name(finding.name());
       name.set_fid(finding.fid());

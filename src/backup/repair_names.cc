@@ -65,7 +65,9 @@ class NameRepairer {
         if (S_ISDIR(inode.mode())) directories_[inode.fid()] = {.parent = inode.parent(), .project = inode.project()};
       }
     };
-    const auto repair = [this](std::vector<Fid> fids) { return RepairFids(std::move(fids), /*are_unreachable=*/false); };
+    const auto repair = [this](std::vector<Fid> fids) {
+      return RepairFids(std::move(fids), /*are_unreachable=*/false);
+    };
     if (co_await ScanShards(add_page) &&
         co_await sums.FindUnbalancedFids(std::bind_front(&NameRepairer::ScanShards, this), repair)) {
       co_await RepairFids(FindCycles(), /*are_unreachable=*/true);

@@ -34,8 +34,8 @@ inline constexpr Method<pb::ListDeletedRequest, pb::ListDeletedResponse> kListDe
 
 inline constexpr Method<pb::Empty, pb::ShardStatus> kGetShardStatus{220, "GetShardStatus", kClientRole | kMetaRole};
 inline constexpr Method<pb::Empty, pb::ClientList> kListClients{244, "ListClients", kMetaRole};
-inline constexpr Method<pb::ScanShardRequest, pb::ScanShardResponse> kScanShard{221, "ScanShard", kClientRole | kMetaRole,
-                                                                                MethodKind::kQueueable};
+inline constexpr Method<pb::ScanShardRequest, pb::ScanShardResponse> kScanShard{
+    221, "ScanShard", kClientRole | kMetaRole, MethodKind::kQueueable};
 inline constexpr Method<pb::ListChunksRequest, pb::ListChunksResponse> kListChunks{222, "ListChunks",
                                                                                    kDataRole | kClientRole};
 inline constexpr Method<pb::ReadChunkEventsRequest, pb::ReadChunkEventsResponse> kReadChunkEvents{

@@ -341,7 +341,8 @@ Task<Status> UndeleteWalk::VisitEntries(SharedDestination directory, TargetPath 
   co_await tasks.WaitUntilAtMost(0);
   FIRN_CO_RETURN_IF_ERROR(page);
   if (reader.HasGap())
-    co_return Status(pb::NOT_FOUND, "Incomplete: files were deleted without a record while the metadata disks were full");
+    co_return Status(pb::NOT_FOUND,
+                     "Incomplete: files were deleted without a record while the metadata disks were full");
   co_return CheckNameCount(*directory, name_count);
 }
 

@@ -78,8 +78,7 @@ Task<Result<pb::ListCopyChunksResponse>> ListCopyChunks(ChunkStore& store, const
     if (page.empty()) co_return response;
     cursor = page.back().id;
     for (const auto& [id, record] : page) {
-      if (!IsNonceOf(id.nonce, id.nonce) || !std::ranges::binary_search(request.fids(), id.fid))
-        continue;
+      if (!IsNonceOf(id.nonce, id.nonce) || !std::ranges::binary_search(request.fids(), id.fid)) continue;
       ++trailer_count;
       Result<pb::CopyChunkTrailer> trailer = co_await ReadTrailer(store, id, record.length());
       if (trailer.code() == pb::NOT_FOUND || trailer.code() == pb::CORRUPTED) continue;

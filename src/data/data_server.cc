@@ -35,12 +35,14 @@ class DataServer final : public Service {
       : store_(std::move(store)),
         router_(*environment.reactors.front().network, environment.config),
         history_(store_->GetIndexStore(), {.prefix = ChunkIndex::kChunkPrefix, .index_multiplier = 1},
-                 *environment.reactors.front().network, environment.config, [this](bool is_retaining) { quarantine_.SetRetention(is_retaining); }),
+                 *environment.reactors.front().network, environment.config,
+                 [this](bool is_retaining) { quarantine_.SetRetention(is_retaining); }),
         quarantine_(
             store_->GetIndexStore(), environment.config.purge_delay,
             [this](ShardId shard, std::vector<ChunkId> ids) { return CollectExpiredChunks(shard, std::move(ids)); }),
-        repairer_(*environment.reactors.front().network, environment.node, *store_, router_,
-                  [this](std::vector<ChunkWrite> writes) { return StoreChunks(std::move(writes), ChunkOrigin::kCopy); }),
+        repairer_(
+            *environment.reactors.front().network, environment.node, *store_, router_,
+            [this](std::vector<ChunkWrite> writes) { return StoreChunks(std::move(writes), ChunkOrigin::kCopy); }),
         migrator_(*environment.reactors.front().network, environment.node, *store_, quarantine_,
                   router_.GetMapClient()),
         map_follower_(environment, stored_map_version,

@@ -11,7 +11,7 @@ import pytest
 from support.errors import get_errno
 from support.files import KIB, MIB, assert_tree_content, create_tree, write_file
 from support.manifest import format_manifest, run_import
-from support.marks import expect_failure, requires_root
+from support.marks import requires_root
 from support.small_disks import fill_disk, free_disk, get_available_bytes, move_to_small_disks
 from support.waiting import wait_until
 

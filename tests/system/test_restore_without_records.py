@@ -8,7 +8,7 @@ import pytest
 
 from support.archive_nodes import add_archive_node, run_node_command
 from support.files import KIB, MIB, assert_same_bytes, write_file
-from support.marks import expect_failure, requires_root
+from support.marks import requires_root
 from support.recovery import POSITION_DELAY, run_operator_command, wait_for_chunk_bytes
 from support.small_disks import move_to_small_disks
 from support.stored_cluster import STORED_CLUSTER_DIRECTORY, load_cluster
