@@ -9,18 +9,17 @@ All are from reading, unless the row says otherwise.
 
 | Effect | Where |
 | --- | --- |
-| Observed: `firn fsck` failed for a minute after the removal of a node whose imported volume had been retired (once), and fails beside an unused node that does not answer. `firn backup create` exits with 75 instead of 1 on a halted shard | |
+| Observed: `firn fsck` failed for a minute after the removal of a node whose imported volume had been retired (once) | |
 | Observed: `FIONREAD` missed another mount's truncation. | |
 | Observed: beside idle drives, a reader waited 14 s behind a large rebuild. One reader can preempt an archive until it gives way to nobody. Restarting all servers after a power cut took up to 62 s at a load average of 100 | |
 | In a cold start beside a dead mount, an `open` or a change of attributes by a cached name, and a change that was in flight, still fail after 10 s | `bug-cold-start-fails-waiting-calls.md` |
-| In a restore, wall clocks decide between files on two shards that claim one name, and an undeleted one can lose. The report cannot name files that were created after the backup and never archived | `bug-adopted-name-conflicts.md` |
+| A restore's report cannot name files that were created after the backup and never archived | `bug-adopted-name-conflicts.md` |
 | A detached or covered mount gives `EIO` for a shortened file if it is read-only or the caller is untraceable | `docs/mount.md` |
 | Of a 32-bit program's calls the mount recognizes only `lseek` and `ftruncate`, and only on x86 | |
 | A queued restore ignores a rejected copy whose node returns on its right disk. An archive node that cannot sync its catalog blocks all purges. A mount without data nodes keeps an exited holder's lock | |
 | Observed in an hour's audit of 3a323a2, and not analysed: `fstat` of a directory showed its own mount's `chmod` instead of another mount's concurrent one. An `open` of a name that was being replaced gave `ESTALE`, and so did a write to a file that still had its name. Five releases gave `EAGAIN` at one moment. The memory of two metadata nodes, the archive nodes' threads and the number of directories grew beyond the audit's limits | `audit.md` |
 | Observed at full size, in one run each at a load average of 100: `rm -rf` of 200,000 files exceeded its test's 1,500 s; a failover under 3,000 clients failed 1,517 calls; `test_unlinked_files_leave_no_leases_and_no_memory` reached too few leases | |
 | Observed: a `rename` on a link with a delay of 100 ms times out while another mount keeps replacing its target | `bug-hidden-rename-over-replaced-directory.md` |
-| A partly restored file that loses all replicas of a restored chunk may give `EIO` despite its archive copy | `ApplyLostChunk` |
 | The expected failure of `XATTR_REPLACE` injects no stall, so it can hide a regression | |
 | An untraceable caller's `RWF_APPEND` is missed if a `stat` corrects the kernel's size just after the write has begun | |
 | Observed: deleting files on nearly full metadata disks left one of three with 0 bytes free (2 of 4 runs), and the removal stopped (3 of 4). Probably a node without space for one compaction postpones all | `bug-deletions-fill-metadata-disks.md` |
