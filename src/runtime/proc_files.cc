@@ -11,6 +11,8 @@
 #include <absl/strings/str_split.h>
 #include <fmt/core.h>
 
+#include "runtime/kernel.h"
+
 namespace firn {
 namespace {
 
@@ -23,12 +25,7 @@ constexpr size_t kStartTimeIndex = 19;
 
 }  // namespace
 
-std::string ReadProcFile(pid_t thread, std::string_view name) {
-  std::ifstream file(fmt::format("/proc/{0}/task/{0}/{1}", thread, name));
-  std::string text;
-  std::getline(file, text, '\0');
-  return text;
-}
+std::string ReadProcFile(pid_t thread, std::string_view name) { return GetKernel().ReadThreadFile(thread, name); }
 
 std::optional<TaskStat> ParseTaskStat(std::string_view text) {
   // The command name is in parentheses, and may itself contain spaces and parentheses.

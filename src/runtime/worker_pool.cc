@@ -37,6 +37,7 @@ WorkerPool::~WorkerPool() {
 }
 
 void WorkerPool::Submit(Function<void()> job) {
+  if (GetKernel().TakeJob(job)) return;
   std::unique_lock lock(mutex_);
   if (!idle_workers_.empty()) {
     // The worker may run the job and exit before the notification.

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "io/future.h"
+#include "runtime/kernel.h"
 #include "runtime/system_loop.h"
 
 namespace firn {
@@ -34,6 +35,10 @@ class WorkerPool {
   template <typename Callable>
   Future<std::invoke_result_t<Callable>> Start(Callable function) {
     Future<std::invoke_result_t<Callable>> future;
+    if (GetKernel().IsSimulated()) {
+      Submit([future, function = std::move(function)]() mutable { future.Set(function()); });
+      return future;
+    }
     Submit([future, inbox = SystemLoop::GetCurrent().GetInbox(), function = std::move(function)]() mutable {
       inbox->Post([future = std::move(future), result = function()]() mutable { future.Set(std::move(result)); });
     });

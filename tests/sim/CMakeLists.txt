@@ -11,3 +11,14 @@ add_test(NAME sim_determinism COMMAND sh -ec [[
   second=$("$0" --seed 1 --count 40 --jobs 4 | grep '^trace hash')
   test "$first" = "$second"
 ]] $<TARGET_FILE:firn_sim>)
+
+# The sanitizers do not follow the fibers that stand in for the mount's threads.
+if(NOT FIRN_SANITIZER)
+  file(GLOB kernel_sources CONFIGURE_DEPENDS kernel/*.cc)
+  add_library(firn_kernel_model STATIC ${kernel_sources})
+  target_link_libraries(firn_kernel_model PUBLIC firn_sim_runtime firn_runtime)
+
+  file(GLOB mount_sources CONFIGURE_DEPENDS mount/*.cc)
+  add_executable(firn_mount_sim ${mount_sources})
+  target_link_libraries(firn_mount_sim firn_kernel_model firn_fuse firn_meta firn_data CLI11::CLI11)
+endif()

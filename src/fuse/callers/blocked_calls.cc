@@ -4,9 +4,9 @@
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
-#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
+#include "runtime/kernel.h"
 #include "runtime/proc_files.h"
 #include "runtime/worker_pool.h"
 
@@ -15,20 +15,10 @@ namespace {
 
 constexpr Duration kReadTimeout = 2s;
 
-std::vector<pid_t> ListThreads(pid_t process) {
-  std::vector<pid_t> threads;
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/task", process), error); entry != end(entry);
-       entry.increment(error)) {
-    if (pid_t thread = 0; absl::SimpleAtoi(entry->path().filename().native(), &thread)) threads.push_back(thread);
-  }
-  return threads;
-}
-
 // Sends no request. All fields are 0 after a failure.
 struct statx ReadCachedStatus(const std::filesystem::path& path) {
   struct statx status = {};
-  statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC | AT_NO_AUTOMOUNT, STATX_INO, &status);
+  GetKernel().ReadStatus(AT_FDCWD, path, AT_STATX_DONT_SYNC | AT_NO_AUTOMOUNT, STATX_INO, status);
   return status;
 }
 
@@ -55,7 +45,7 @@ Task<std::vector<BlockedCall>> ListBlockedCalls(pid_t thread, bool includes_proc
                                                 std::filesystem::path mount_point) {
   const auto read_calls = [=] {
     std::vector<BlockedCall> calls;
-    for (const pid_t candidate : includes_process ? ListThreads(thread) : std::vector{thread}) {
+    for (const pid_t candidate : includes_process ? GetKernel().ListThreads(thread) : std::vector{thread}) {
       if (ReadProcFile(candidate, "status").find("\nState:\tD") == std::string::npos) continue;
       const SystemCall call = ParseSystemCall(ReadProcFile(candidate, "syscall"));
       const bool uses_descriptor = UsesDescriptor(call);

@@ -3,20 +3,13 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <array>
 #include <climits>
-#include <fstream>
 
-#include <fmt/core.h>
+#include "runtime/kernel.h"
 
 namespace firn {
 
-std::string ReadPath(pid_t thread, uintptr_t address) {
-  std::ifstream memory(fmt::format("/proc/{}/mem", thread));
-  std::array<char, PATH_MAX> path = {};
-  memory.seekg(static_cast<std::streamoff>(address)).get(path.data(), path.size(), '\0');
-  return path.data();
-}
+std::string ReadPath(pid_t thread, uintptr_t address) { return GetKernel().ReadThreadString(thread, address); }
 
 ThreadBuffer::ThreadBuffer(pid_t thread, uintptr_t address, uint64_t count, bool is_vector)
     : thread_(thread),

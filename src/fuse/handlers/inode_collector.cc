@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include "fuse/kernel/node_handle.h"
+#include "runtime/kernel.h"
 
 namespace firn {
 namespace {
@@ -17,11 +18,12 @@ struct DroppedName {
 };
 
 bool LookUpNames(const std::filesystem::path& mount_point, const std::vector<DroppedName>& names) {
-  if (chdir(mount_point.c_str()) != 0) return false;
+  if (GetKernel().ChangeDirectory(mount_point) != 0) return false;
   for (const auto& [key, parent_path] : names) {
     const UniqueDescriptor parent = OpenNodeOrPath(ToNodeId(key.first), parent_path);
     struct statx status = {};
-    statx(parent.Get(), key.second.c_str(), AT_SYMLINK_NOFOLLOW | AT_NO_AUTOMOUNT | AT_STATX_DONT_SYNC, 0, &status);
+    GetKernel().ReadStatus(parent.Get(), key.second, AT_SYMLINK_NOFOLLOW | AT_NO_AUTOMOUNT | AT_STATX_DONT_SYNC, 0,
+                           status);
   }
   return true;
 }
@@ -87,6 +89,7 @@ Task<bool> InodeCollector::IsRemoved(Node node) {
 }
 
 Task<> InodeCollector::DropRemovedDirectories(std::vector<Node> directories) {
+  std::ranges::sort(directories);
   while (!directories.empty()) {
     std::vector<DroppedName> names;
     for (size_t count = 0; count < kBatchSize && !directories.empty(); ++count) {

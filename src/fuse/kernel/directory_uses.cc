@@ -108,6 +108,7 @@ std::vector<Node> DirectoryUses::ListNodes() const {
   std::vector<Node> nodes;
   nodes.reserve(uses_.size());
   for (const auto& [node, use] : uses_) nodes.push_back(node);
+  std::ranges::sort(nodes);
   return nodes;
 }
 

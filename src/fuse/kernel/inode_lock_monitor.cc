@@ -126,7 +126,7 @@ Task<> InodeLockMonitor::CheckFiles() {
       }
       UpdateContention(fid, file);
     }
-    absl::erase_if(files_, [](const auto& entry) {
+    std::erase_if(files_, [](const auto& entry) {
       const File& file = entry.second;
       return file.IsIdle() && GetNow() >= file.stall_end && file.contention == LockContention::kNone;
     });

@@ -1,7 +1,8 @@
 #pragma once
 
+#include <map>
+
 #include <absl/container/btree_map.h>
-#include <absl/container/node_hash_map.h>
 
 #include "client/client.h"
 #include "fuse/callers/blocked_calls.h"
@@ -111,7 +112,7 @@ class InodeLockMonitor {
   CallTable& calls_;
   const std::filesystem::path mount_point_;
   TimePoint process_search_time_;
-  absl::node_hash_map<Fid, File> files_;
+  std::map<Fid, File> files_;
   TaskScope search_;
   TaskScope checker_;
 };

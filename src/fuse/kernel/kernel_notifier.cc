@@ -1,12 +1,12 @@
 #include "fuse/kernel/kernel_notifier.h"
 
 #include <linux/fuse.h>
-#include <sys/syscall.h>
 #include <sys/uio.h>
 
 #include <array>
 
 #include "common/limits.h"
+#include "runtime/kernel.h"
 #include "runtime/output_thread.h"
 
 namespace firn {
@@ -20,8 +20,7 @@ int RaiseSize(fuse_session* session, Fid fid, uint64_t min_size) {
   fuse_notify_store_out store = {.nodeid = ToNodeId(fid), .offset = min_size - 1, .size = 1};
   fuse_out_header header = {.len = sizeof(fuse_out_header) + sizeof store + 1, .error = FUSE_NOTIFY_STORE};
   const std::array<iovec, 3> parts = {{{&header, sizeof header}, {&store, sizeof store}, {nullptr, 1}}};
-  // Not writev(3): the sanitizers' wrapper would check the buffer.
-  return syscall(SYS_writev, fuse_session_fd(session), parts.data(), parts.size()) >= 0 || errno == EFAULT ? 0 : -errno;
+  return GetKernel().WriteMessage(fuse_session_fd(session), parts) >= 0 || errno == EFAULT ? 0 : -errno;
 }
 
 // libfuse has no function for FUSE_NOTIFY_PRUNE. Returns 0 or a negative errno.
@@ -31,7 +30,7 @@ int SendPrune(fuse_session* session, std::vector<Fid>& nodes) {
   const size_t list_size = nodes.size() * sizeof(Fid);
   fuse_out_header header = {.len = static_cast<uint32_t>(sizeof header + sizeof body + list_size), .error = kPruneCode};
   const std::array<iovec, 3> parts = {{{&header, sizeof header}, {&body, sizeof body}, {nodes.data(), list_size}}};
-  return writev(fuse_session_fd(session), parts.data(), parts.size()) >= 0 ? 0 : -errno;
+  return GetKernel().WriteMessage(fuse_session_fd(session), parts) >= 0 ? 0 : -errno;
 }
 
 // The kernel takes the lock of `node` before it checks for a directory. No entry has a slash in its name. libfuse would
@@ -41,7 +40,7 @@ int SendProbe(fuse_session* session, Fid node) {
   fuse_notify_inval_entry_out entry = {.parent = ToNodeId(node), .namelen = 1};
   fuse_out_header header = {.len = sizeof header + sizeof entry + sizeof name, .error = FUSE_NOTIFY_INVAL_ENTRY};
   const std::array<iovec, 3> parts = {{{&header, sizeof header}, {&entry, sizeof entry}, {&name, sizeof name}}};
-  return writev(fuse_session_fd(session), parts.data(), parts.size()) >= 0 ? 0 : -errno;
+  return GetKernel().WriteMessage(fuse_session_fd(session), parts) >= 0 ? 0 : -errno;
 }
 
 }  // namespace

@@ -5,10 +5,11 @@
 #include <filesystem>
 #include <vector>
 
-#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
 #include "fuse/kernel/working_directories.h"
+
+#include "runtime/kernel.h"
 
 namespace firn {
 namespace {
@@ -30,11 +31,7 @@ UniqueDescriptor SearchLinks(const std::filesystem::path& directory, dev_t devic
 }  // namespace
 
 UniqueDescriptor FindOpenFile(dev_t device, Fid fid, pid_t first_thread) {
-  std::vector<pid_t> processes;
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry("/proc", error); entry != end(entry); entry.increment(error)) {
-    if (pid_t process = 0; absl::SimpleAtoi(entry->path().filename().native(), &process)) processes.push_back(process);
-  }
+  const std::vector<pid_t> processes = GetKernel().ListProcesses();
   for (const std::vector<pid_t>& candidates : {std::vector<pid_t>{first_thread}, processes}) {
     for (const char* directory_name : {"fd", "map_files"}) {
       for (const pid_t process : candidates) {

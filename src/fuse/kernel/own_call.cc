@@ -1,10 +1,6 @@
 #include "fuse/kernel/own_call.h"
 
-#include <sched.h>
-#include <unistd.h>
-
-#include <thread>
-
+#include "runtime/kernel.h"
 #include "runtime/worker_pool.h"
 
 namespace firn {
@@ -20,18 +16,14 @@ WorkerPool& GetOwnCallPool() {
 
 Task<int> OwnCall::Run(Function<bool()> call) const { return Run(std::move(call), GetOwnCallPool()); }
 
-// With /dev/fuse in the thread's descriptor table, a mount that is killed during the call would keep its connection
-// open, and wait for itself forever.
 Task<int> OwnCall::Run(Function<bool()> call, WorkerPool& pool) const {
   return pool.Run([call = std::move(call), thread = thread_]() mutable {
-    int error_number = 0;
-    std::thread([&] {
-      *thread = gettid();
-      const bool is_detached = close_range(0, ~0U, CLOSE_RANGE_UNSHARE) == 0 && unshare(CLONE_FS) == 0;
-      error_number = is_detached && call() ? 0 : errno;
+    return GetKernel().RunOnPrivateThread([&](pid_t private_thread) {
+      *thread = private_thread;
+      const bool has_succeeded = call();
       *thread = -1;
-    }).join();
-    return error_number;
+      return has_succeeded;
+    });
   });
 }
 

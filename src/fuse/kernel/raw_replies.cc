@@ -6,6 +6,8 @@
 #include <array>
 #include <tuple>
 
+#include "runtime/kernel.h"
+
 namespace firn {
 
 void ReplyToRawRequest(fuse_session* session, const fuse_in_header& header, int error_number,
@@ -14,7 +16,7 @@ void ReplyToRawRequest(fuse_session* session, const fuse_in_header& header, int 
       .len = static_cast<uint32_t>(sizeof reply + body.size()), .error = -error_number, .unique = header.unique};
   const std::array<iovec, 2> parts = {{{&reply, sizeof reply}, {const_cast<std::byte*>(body.data()), body.size()}}};
   // It fails only if the request or the connection has ended.
-  std::ignore = writev(fuse_session_fd(session), parts.data(), parts.size());
+  std::ignore = GetKernel().WriteMessage(fuse_session_fd(session), parts);
 }
 
 void ReplyWithDiscardedAttributes(fuse_session* session, const fuse_in_header& header) {

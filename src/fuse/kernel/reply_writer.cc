@@ -4,10 +4,12 @@
 #include <sys/uio.h>
 #include <unistd.h>
 
+#include <array>
 #include <span>
 
 #include "common/check.h"
 #include "fuse/kernel/reply_timeouts.h"
+#include "runtime/kernel.h"
 #include "runtime/output_thread.h"
 
 namespace firn {
@@ -23,7 +25,7 @@ ssize_t WriteMessage(int descriptor, iovec* parts, int part_count, void* /*user_
       !is_notification && header.len > sizeof header ? TimedReply::GetCurrent() : std::nullopt;
   if (output == nullptr || is_notification || header.len > kMaxOffloadedSize || !output->ShouldOffload()) {
     OutputThread::Drain();
-    const auto write_parts = [&] { return writev(descriptor, parts, part_count); };
+    const auto write_parts = [&] { return GetKernel().WriteMessage(descriptor, std::span(parts, part_count)); };
     if (!timed) return write_parts();
     return WriteTimedReply(*timed, {static_cast<char*>(parts[1].iov_base), parts[1].iov_len}, write_parts);
   }
@@ -32,7 +34,9 @@ ssize_t WriteMessage(int descriptor, iovec* parts, int part_count, void* /*user_
   for (const iovec& part : std::span(parts, part_count))
     message.append(static_cast<const char*>(part.iov_base), part.iov_len);
   output->Submit([descriptor, timed, message = std::move(message)]() mutable {
-    const auto write_message = [&] { return write(descriptor, message.data(), message.size()); };
+    const auto write_message = [&] {
+      return GetKernel().WriteMessage(descriptor, std::array{iovec{message.data(), message.size()}});
+    };
     std::ignore =
         timed ? WriteTimedReply(*timed, std::span(message).subspan(sizeof header), write_message) : write_message();
   });

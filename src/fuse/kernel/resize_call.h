@@ -47,6 +47,7 @@ class ResizeCall : public std::enable_shared_from_this<ResizeCall> {
   // `search_device` is set for RunOnOpenFile.
   Task<int> StartCall(std::optional<dev_t> search_device, pid_t first_thread);
   UniqueDescriptor OpenReservedName();
+  int MakeSampledCalls(int descriptor, bool allows_read_only);
   int MakeSystemCalls(int descriptor, bool allows_read_only);
   void SampleSize(int descriptor);
 

@@ -5,6 +5,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "runtime/kernel.h"
 #include "runtime/kernel_version.h"
 #include "runtime/mount_info.h"
 #include "runtime/worker_pool.h"
@@ -19,12 +20,12 @@ constexpr int kRefreshIntervalFactor = 10;
 MountPaths ScanMountNamespaces() {
   MountPaths paths;
   absl::flat_hash_set<std::string> namespaces;
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry("/proc", error); entry != end(entry); entry.increment(error)) {
+  for (const pid_t process : GetKernel().ListProcesses()) {
+    const auto directory = std::filesystem::path("/proc") / std::to_string(process);
     std::error_code link_error;
-    const std::string mount_namespace = read_symlink(entry->path() / "ns/mnt", link_error);
+    const std::string mount_namespace = read_symlink(directory / "ns/mnt", link_error);
     if (link_error || !namespaces.insert(mount_namespace).second) continue;
-    std::ifstream mountinfo(entry->path() / "mountinfo");
+    std::ifstream mountinfo(directory / "mountinfo");
     paths.merge(ListPathsOfMounts(mountinfo));
   }
   return paths;

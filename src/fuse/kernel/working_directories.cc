@@ -6,10 +6,10 @@
 
 #include <array>
 
-#include <absl/strings/numbers.h>
 #include <fmt/core.h>
 
 #include "fuse/kernel/fuse_api.h"
+#include "runtime/kernel.h"
 #include "runtime/proc_files.h"
 #include "runtime/worker_pool.h"
 
@@ -28,10 +28,7 @@ WorkingDirectories ExamineProcesses(dev_t mount_device, const WorkingDirectories
   for (const auto& [node, candidate] : candidates) examine_thread(candidate.thread);
   if (directories.size() == candidates.size()) return directories;
 
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry("/proc", error); entry != end(entry); entry.increment(error)) {
-    if (pid_t process = 0; absl::SimpleAtoi(entry->path().filename().native(), &process)) examine_thread(process);
-  }
+  for (const pid_t process : GetKernel().ListProcesses()) examine_thread(process);
   return directories;
 }
 
@@ -39,7 +36,7 @@ WorkingDirectories ExamineProcesses(dev_t mount_device, const WorkingDirectories
 
 dev_t GetDevice(const std::filesystem::path& path) {
   struct statx status = {};
-  if (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC | AT_NO_AUTOMOUNT, 0, &status) != 0) return 0;
+  if (GetKernel().ReadStatus(AT_FDCWD, path, AT_STATX_DONT_SYNC | AT_NO_AUTOMOUNT, 0, status) != 0) return 0;
   return makedev(status.stx_dev_major, status.stx_dev_minor);
 }
 

@@ -34,6 +34,7 @@ class SimLock {
   }
 
   bool IsFree() const { return requests_.empty(); }
+  bool AdmitsReader() const { return std::ranges::all_of(requests_, &Request::is_shared); }
 
  private:
   void GrantRequests() {

@@ -1,0 +1,76 @@
+#include "fuse/mount_server.h"
+
+#include <functional>
+
+#include "fuse/request_router.h"
+
+namespace firn {
+
+MountServer::MountServer(MountOptions& options, Network& network, fuse_session* session, Dispatcher& dispatcher,
+                         dev_t device)
+    : options_(options),
+      network_(network),
+      session_(session),
+      dispatcher_(dispatcher),
+      notifier_(session),
+      lock_prober_(session, notifier_, nodes_, absolute(options.mount_point)),
+      kernel_cache_(notifier_, nodes_, options.cache_file_names),
+      page_cache_(notifier_, options.mount_point, device),
+      client_(network, options.config, AddObserver(options.client)) {
+  dispatcher_.inode_locks = &inode_locks_;
+  dispatcher_.lock_queues = &lock_queues_;
+  dispatcher_.on_initialized = [this] { startup_.Spawn(FinishStartup()); };
+  kernel_cache_.SetNameChecker(std::bind_front(&MountServer::CheckName, this));
+  if (options.create_ioctl_handler) ioctl_handler_ = options.create_ioctl_handler(client_, network, options.config);
+  network_.SetAgeSource([this] { return lock_queues_.GetBacklogAge(); });
+}
+
+MountServer::~MountServer() {
+  network_.SetAgeSource(nullptr);
+  kernel_cache_.CancelTasks();
+}
+
+Task<Status> MountServer::Run() {
+  dispatcher_.handlers.emplace(options_.config, absolute(options_.mount_point), client_, nodes_, kernel_cache_,
+                               page_cache_, ioctl_handler_.get());
+  dispatcher_.permissions = &dispatcher_.handlers->refresher;
+  co_await stop_requested_.Take();
+  const Status writeback = is_connected_ ? co_await dispatcher_.handlers->writes.WriteBackAllFiles() : Status();
+  dispatcher_.handlers.reset();
+  ioctl_handler_.reset();
+  const Status commit = co_await client_.CommitAllFiles();
+  co_await client_.Shutdown();
+  co_await notifier_.WaitUntilIdle();
+  FIRN_CO_RETURN_IF_ERROR(startup_status_);
+  co_return commit.ok() ? writeback : commit;
+}
+
+ClientOptions MountServer::AddObserver(ClientOptions options) {
+  options.observer = &observer_;
+  options.idle_session_timeout = Duration::max();  // OwnerTracker needs a session while the kernel has an inode.
+  return options;
+}
+
+Task<bool> MountServer::CheckName(Fid parent, std::string name, Fid fid) {
+  Caller superuser;
+  superuser.kernel_call_id = reinterpret_cast<uintptr_t>(&superuser);  // Renews the session lease before its end.
+  const Result<InodeInfo> inode = co_await client_.LookupForTraversal(superuser, parent, name);
+  co_return inode.ok() ? inode->attributes.fid() == fid : inode.code() != pb::NOT_FOUND&& inode.code() != pb::STALE;
+}
+
+Task<> MountServer::FinishStartup() {
+  startup_status_ = co_await lock_prober_.CheckKernel();
+  if (!startup_status_.ok()) co_return stop_requested_.Set(true);
+  if (options_.on_ready) options_.on_ready();
+}
+
+void MountServer::ServeRequest(const fuse_buf& buffer) {
+  if (!lock_prober_.ServeRequest(*static_cast<const fuse_in_header*>(buffer.mem))) RouteRequest(session_, buffer);
+}
+
+void MountServer::RecordDisconnection() {
+  is_connected_ = false;
+  RequestStop();
+}
+
+}  // namespace firn

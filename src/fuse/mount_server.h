@@ -1,0 +1,85 @@
+#pragma once
+
+#include "fuse/dispatcher.h"
+#include "fuse/kernel/lock_prober.h"
+#include "fuse/mount.h"
+#include "runtime/proc_files.h"
+
+namespace firn {
+
+// Passes the client's revocations to the kernel.
+class KernelObserver : public CacheObserver {
+ public:
+  KernelObserver(KernelCache& kernel_cache, PageCache& page_cache, std::optional<RequestHandlers>& handlers)
+      : kernel_cache_(kernel_cache), page_cache_(page_cache), handlers_(handlers) {}
+
+  Task<> InvalidateLease(pb::Lease lease, uint64_t kernel_call_id) override {
+    return kernel_cache_.InvalidateLease(std::move(lease), kernel_call_id);
+  }
+  Task<> InvalidateShard(ShardId shard) override {
+    if (handlers_) handlers_->owners.StartShardRefresh(shard);
+    return kernel_cache_.InvalidateShard(shard);
+  }
+  Task<pb::PageState> WaitForContent(Fid fid) override { return page_cache_.invalidator.WaitForContent(fid); }
+  Task<pb::PageState> InvalidateContent(Fid fid, FileVersion version,
+                                        std::vector<pb::ByteRange> changed_ranges) override {
+    return page_cache_.invalidator.InvalidateContent(fid, version, std::move(changed_ranges));
+  }
+  void RecordAttach(ShardId shard) override {
+    if (handlers_) handlers_->contents.StartShardRefresh(shard);
+  }
+  Task<> RefreshOwner(Fid fid) override {
+    if (handlers_) co_await handlers_->owners.RefreshOwner(fid);
+  }
+
+ private:
+  KernelCache& kernel_cache_;
+  PageCache& page_cache_;
+  std::optional<RequestHandlers>& handlers_;
+};
+
+// Serves the requests of one FUSE session on the current loop. It reaches the kernel only through Kernel, so the
+// simulator runs it too.
+class MountServer {
+ public:
+  // The user data of `session` is `dispatcher`. `device` is that of the mounted file system.
+  MountServer(MountOptions& options, Network& network, fuse_session* session, Dispatcher& dispatcher, dev_t device);
+  MountServer(const MountServer&) = delete;
+  ~MountServer();
+
+  void ServeRequest(const fuse_buf& buffer);
+
+  // Run returns after these, and fails if it has to end without committing all writes. It needs further requests to be
+  // served until then, unless the connection has ended.
+  void RequestStop() { stop_requested_.Set(true); }
+  void RecordDisconnection();
+  Task<Status> Run();
+
+ private:
+  ClientOptions AddObserver(ClientOptions options);
+  Task<bool> CheckName(Fid parent, std::string name, Fid fid);
+  Task<> FinishStartup();
+
+  MountOptions& options_;
+  Network& network_;
+  fuse_session* session_;
+  Dispatcher& dispatcher_;
+  KernelNotifier notifier_;
+  NodeTable nodes_;
+  LockProber lock_prober_;
+  LockQueueMonitor lock_queues_{std::bind_front(&LockProber::ProbeLock, &lock_prober_),
+                                [](pid_t thread) { return ParseSystemCall(ReadProcFile(thread, "syscall")); }};
+  KernelCache kernel_cache_;
+  PageCache page_cache_;
+  KernelObserver observer_{kernel_cache_, page_cache_, dispatcher_.handlers};
+  Client client_;
+  InodeLockMonitor inode_locks_{client_,     nodes_,       notifier_,         kernel_cache_,
+                                page_cache_, lock_queues_, dispatcher_.calls, absolute(options_.mount_point)};
+  std::unique_ptr<IoctlHandler> ioctl_handler_;
+  Future<bool> stop_requested_;
+  bool is_connected_ = true;
+  Status startup_status_;
+  TaskScope startup_;
+};
+
+}  // namespace firn
