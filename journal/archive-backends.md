@@ -24,8 +24,8 @@ tape software or on S3: a writer sends blocks out of order, syncs and reads back
 ## What distrust costs
 
 A wrong answer must repeat between two checks of the identity before it counts. For bytes that was not enough: a `get` that always
-returns zeros of the right size repeats too, so the identity object must also download correctly. An upload therefore takes about 11
-calls for the volume and its index, and a removal 10.
+returns zeros of the right size repeats too, so the identity object must also download correctly. An upload therefore takes 13
+calls for the volume and its index, and a removal 11.
 
 The verification downloads into the spool, since a site's `get` cannot write to a pipe. A full spool could then never empty, so writers
 must leave space for the largest spooled volume, and one file can use only half of the disk.

@@ -27,7 +27,7 @@ archive now has one exception: `UNAVAILABLE` for a file that has been archived.
 **A wrong step.** The first version chose the kind of confirmation by the request's verb. The policy's release request leaves the verb at its
 default, which is archive, so the policy released nothing. 150 simulator seeds passed all the same; only their count of 0 policy releases, and two other tests, showed it.
 
-**Not covered.** `imported/` has no marker, because Firn does not write there. An absent imported volume still gives `EIO` if it has the only copy, until it returns.
+**Imported volumes.** `imported/` has no marker, because Firn does not write there. Any file in it stands for one, and while it is empty or absent its copies are unreadable.
 
 **Tests.** `test_archive_node_failures.py::test_outage_*`, `test_archive_maintenance.py::test_archive_never_succeeds_for_a_file_without_a_copy` and
 `test_safe_to_stop_refuses_at_once_after_the_loss_of_the_other_volume`; `CopyRepairTest.ReadErrorsOnBothNodesLoseNoCopy` and `RemovedVolumeIsNoticedWithoutTheShard`.

@@ -81,9 +81,10 @@ Task<Status> VolumeWatcher::CheckVolume(VolumeEntry volume) {
     std::vector<CatalogEntry> copies = store_.GetCatalog().ListVolumeCopies(volume.id, cursor, kMaxBatchSize);
     if (copies.empty()) co_return Status();
     cursor = copies.back();
+    const uint64_t bad_copy_count = store_.GetBadCopyCount();
     const VolumeStore::VolumeErrors errors = co_await store_.CheckVolumeSizes(copies);
     if (!errors.empty()) co_return errors.begin()->second;
-    co_await repairer_.WaitForCapacity();
+    if (store_.GetBadCopyCount() != bad_copy_count) co_await repairer_.WaitForCapacity();
   }
 }
 

@@ -26,6 +26,7 @@ constexpr int kMaxAttemptCount = 4;
 constexpr Duration kFirstRetryDelay = 100ms;
 constexpr long kConnectTimeoutSeconds = 10;
 constexpr long kStallTimeoutSeconds = 60;
+constexpr long kCompletionTimeoutSeconds = 1800;
 constexpr long kBufferSize = 512 * kKiB;
 constexpr size_t kMaxBodySize = 16 * kMiB;  // Of a response that goes to memory.
 constexpr size_t kMaxMessageLength = 300;
@@ -158,8 +159,10 @@ void ConfigureTransfer(Transfer& transfer) {
   curl_easy_setopt(handle, CURLOPT_HTTP_VERSION, CURL_HTTP_VERSION_1_1);
   curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
   curl_easy_setopt(handle, CURLOPT_CONNECTTIMEOUT, kConnectTimeoutSeconds);
+  // A server sends only a space now and then while it completes a multipart upload.
+  const bool is_completion = method == "POST" && transfer.request.query.contains("uploadId");
   curl_easy_setopt(handle, CURLOPT_LOW_SPEED_LIMIT, 1L);
-  curl_easy_setopt(handle, CURLOPT_LOW_SPEED_TIME, kStallTimeoutSeconds);
+  curl_easy_setopt(handle, CURLOPT_LOW_SPEED_TIME, is_completion ? kCompletionTimeoutSeconds : kStallTimeoutSeconds);
   curl_easy_setopt(handle, CURLOPT_BUFFERSIZE, kBufferSize);
   curl_easy_setopt(handle, CURLOPT_UPLOAD_BUFFERSIZE, kBufferSize);
   curl_easy_setopt(handle, CURLOPT_READFUNCTION, &Transfer::Read);

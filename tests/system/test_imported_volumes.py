@@ -129,6 +129,22 @@ def test_volume_that_cannot_be_opened_blocks_no_other_release(cluster):
     assert_contents(cluster, contents)
 
 
+def test_reader_waits_while_the_imported_volumes_are_not_mounted(cluster):
+    content = make_content(1, FILE_SIZE)
+    rows = write_volumes(cluster, {"imported": content})
+    run_import(cluster, format_manifest(rows))
+    directories = list(cluster.directory.glob("data/archive-*/imported"))
+    for directory in directories:
+        directory.rename(directory.with_suffix(".hidden"))
+        directory.mkdir()
+    reader = cluster.start_blocked_reader(cluster.mounts[0] / "imported")
+    wait_until(lambda: cluster.get_status()["archive"]["unreadable_volume_count"] == 2, "the errors of both nodes")
+    assert (reader.done(), cluster.get_status()["archive"]["lost_copies"]) == (False, 0)
+    for directory in directories:
+        directory.with_suffix(".hidden").rename(directory)
+    assert reader.result(30) == content
+
+
 def test_import_goes_on_after_lines_below_a_regular_file(shared_cluster, directory):
     (directory / "file").touch()
     names = ["file/first", "file/below/second", *(f"run{index}/data" for index in range(40))]

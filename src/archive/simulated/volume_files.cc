@@ -9,6 +9,7 @@ namespace firn {
 namespace {
 
 constexpr uint64_t kMaxMergedGap = 16 * kKiB;
+constexpr const char* kImportDirectory = "imported";
 // The marker is an empty directory, which takes one call to create atomically and one to check.
 constexpr std::string_view kMarkerPrefix = "owner-";
 
@@ -32,7 +33,7 @@ VolumeFiles::VolumeFiles(Disk& disk, VolumeDirectoryOwner owner)
       repacking_space_guard_(disk, kRepackingReservePercent) {}
 
 std::string VolumeFiles::GetPath(uint64_t volume) const {
-  return IsImportedVolume(volume) ? fmt::format("imported/{}", GetVolumeNumber(volume))
+  return IsImportedVolume(volume) ? fmt::format("{}/{}", kImportDirectory, GetVolumeNumber(volume))
                                   : NumberedFiles::GetPath(volume);
 }
 
@@ -67,7 +68,12 @@ Task<Status> VolumeFiles::AddMarker() {
 
 Task<Status> VolumeFiles::CheckAfterFailure(VolumeId volume) {
   Close(volume);  // The descriptor may belong to a file system that has been mounted again since.
-  co_return IsImportedVolume(volume) ? Status() : co_await CheckMarker();
+  if (!IsImportedVolume(volume)) co_return co_await CheckMarker();
+  // Firn writes no marker there, so any file stands for one. The error makes the copies unreadable, and so rebuilds
+  // them.
+  const Result<std::vector<std::string>> names = co_await disk_.ListDirectory(kImportDirectory);
+  if (names.ok() && !names->empty()) co_return Status();
+  co_return Status(pb::IO_ERROR, fmt::format("the directory `{}` is empty or not mounted", kImportDirectory));
 }
 
 Task<Result<std::vector<VolumeId>>> VolumeFiles::ListVolumes() {

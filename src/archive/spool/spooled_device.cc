@@ -180,6 +180,24 @@ Task<Result<std::vector<VolumeId>>> SpooledDevice::ListVolumes() {
 bool SpooledDevice::IsUnrecovered(VolumeId volume) const { return unrecovered_volumes_.contains(volume); }
 
 // The index overrules a local file, which may be an older state of the volume from a disk that was rolled back.
+Task<Result<bool>> SpooledDevice::ApplyIndex(VolumeId volume, std::string path, const pb::StoredVolume& stored,
+                                             IndexVisitor& visitor) {
+  if (local_.Find(volume) != nullptr) {
+    const Result<uint64_t> size = co_await remote_.GetSize(GetVolumeObjectName(volume), stored.size());
+    FIRN_CO_RETURN_IF_ERROR(size);
+    if (*size != stored.size()) co_return false;  // The file may be all that is left.
+  }
+  FIRN_CO_RETURN_IF_ERROR(co_await ReadVolumeIndex(
+      disk_, std::move(path), volume,
+      [&](std::vector<CatalogEntry> copies) { visitor(std::move(copies), stored.upload_time()); }));
+  catalog_.ClearUnidentifiedRanges(volume);
+  catalog_.SetStoredVolume(volume, stored);
+  FIRN_CO_RETURN_IF_ERROR(co_await catalog_.Sync());
+  if (local_.Find(volume) != nullptr) co_await local_.Evict(volume);
+  unrecovered_volumes_.erase(volume);
+  co_return true;
+}
+
 Task<Result<bool>> SpooledDevice::ReadIndex(VolumeId volume, IndexVisitor visitor) {
   if (!unrecovered_volumes_.contains(volume)) co_return GetRecord(volume).has_stored();
   if (unrecovered_volumes_.at(volume)) {
@@ -188,23 +206,11 @@ Task<Result<bool>> SpooledDevice::ReadIndex(VolumeId volume, IndexVisitor visito
         GetIndexObjectName(volume),
         [&](const RemoteStore::Download& file) { return CheckIndex(disk_, file.path, volume, stored); });
     if (download.code() != pb::NOT_FOUND) FIRN_CO_RETURN_IF_ERROR(download);
-    if (stored.ok()) {
-      const WallTime upload_time = stored->upload_time();
-      stored = co_await ReadVolumeIndex(disk_, download->path, volume, [&](std::vector<CatalogEntry> copies) {
-        visitor(std::move(copies), upload_time);
-      });
-    }
+    Result<bool> is_applied = stored.code() == pb::CORRUPTED || stored.ok() ? Result<bool>(false) : stored.status();
+    if (stored.ok()) is_applied = co_await ApplyIndex(volume, download->path, *stored, visitor);
     if (download.ok()) co_await transfers_.RemoveFile(download->path);
-    if (stored.ok()) {
-      catalog_.ClearUnidentifiedRanges(volume);
-      catalog_.SetStoredVolume(volume, *stored);
-      FIRN_CO_RETURN_IF_ERROR(co_await catalog_.Sync());
-      if (local_.Find(volume) != nullptr) co_await local_.Evict(volume);
-      unrecovered_volumes_.erase(volume);
-      co_return true;
-    }
-    if (stored.code() != pb::CORRUPTED) co_return stored.status();
-    spdlog::warn("volume {:#x} has no intact index, and is scanned instead", volume);
+    if (!is_applied.ok() || *is_applied) co_return is_applied;
+    spdlog::warn("volume {:#x} has no index that matches it, and is scanned instead", volume);
     unrecovered_volumes_.at(volume) = false;
   }
   if (local_.Find(volume) == nullptr) {

@@ -59,6 +59,9 @@ class SpooledDevice final : public VolumeDevice {
 
   pb::VolumeRecord GetRecord(VolumeId volume) const { return catalog_.FindVolume(volume).value_or(pb::VolumeRecord()); }
   Task<Status> ListLocalVolumes();
+  // Returns false if the back end does not have the volume that the index at `path` describes, and the disk has a file.
+  Task<Result<bool>> ApplyIndex(VolumeId volume, std::string path, const pb::StoredVolume& stored,
+                                IndexVisitor& visitor);
   Task<Status> InstallVolume(VolumeId volume, std::string path);
   Task<Status> AdmitBlocks(const std::vector<DriveHandle::Block>& blocks);
 

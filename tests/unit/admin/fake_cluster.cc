@@ -238,6 +238,7 @@ void FakeCluster::ServeStorage(NodeId node) {
     page.set_is_last_page(page.chunks_size() < kPageSize);
     return page;
   });
+  RegisterHandler(methods::kCheckVolumes, [](ShardId /*shard*/, auto& /*request*/) { return pb::Empty(); });
   RegisterHandler(methods::kListCopies, [this, node](ShardId /*shard*/, auto& request) {
     pb::ListCopiesResponse page;
     for (const auto& [id, copy] : stored_copies[node]) {

@@ -137,6 +137,18 @@ TEST_F(SpoolTest, RolledBackSpoolDoesNotReplaceTheStoredVolume) {
   EXPECT_EQ(RecallAndRead(2), pb::OK);
 }
 
+TEST_F(SpoolTest, CachedVolumeReplacesALostObjectEvenAcrossARestart) {
+  ArchiveAndStore({{1, 1000}});
+  ASSERT_EQ(RecallAndRead(1), pb::OK);
+  nodes[1]->Pause();
+  GetStore().GetObjects().erase(GetObjectName(1));
+  EXPECT_EQ(Confirm(kFirstNode, 1), pb::OK);
+  nodes[0]->Restart();
+  world.RunFor(1min);
+  EXPECT_TRUE(GetStore().GetObjects().contains(GetObjectName(1)));
+  EXPECT_EQ(RecallAndRead(1), pb::OK);
+}
+
 TEST_F(SpoolTest, RetiredVolumeIsRemovedOnlyOnceItsCopiesAreStoredAgain) {
   ArchiveAndStore({{1, 1000}});
   const std::string name = GetObjectName(1);
