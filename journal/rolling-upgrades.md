@@ -61,7 +61,8 @@ which drops first a voter that is not current. The first version of that hung in
 counted, so the planner chose a live voter. My guess was that the Raft leader then waited forever, so the planner now
 redirects such a removal to a silent voter. The test still hung, and the log showed worse: the leader also counted the two as
 live for a moment, removed the live voter, and left the shard with two of four. It now counts only the voters that have
-stored the entry with the goal's epoch. Invariant I3 needed no change: a restarted replica is confirmed by a
+stored the entry with the goal's epoch. The simulator found that a node which held nothing yet could be
+drained just after the change to five, which left each group with four voters. Invariant I3 needed no change: a restarted replica is confirmed by a
 majority without it, which three of five still are while two are down.
 
 ## A moved node

@@ -58,7 +58,8 @@ size_t GetCopyCount(const pb::ClusterMap& map, Role role) {
 Status CheckReplaceable(const pb::ClusterMap& map, const pb::MapNode& node) {
   const auto role = static_cast<Role>(node.role());
   size_t remaining_count = 0;
-  bool is_needed = HoldsData(map, node.id());
+  // Groups that have yet to grow to five voters need even an empty node.
+  bool is_needed = HoldsData(map, node.id()) || (role == kMetaRole && GetMetaReplicaCount(map) > kReplicaCount);
   for (const pb::MapNode& other : map.nodes()) {
     if (other.role() != role || other.id() == node.id()) continue;
     if (other.state() == pb::NODE_ACTIVE) {

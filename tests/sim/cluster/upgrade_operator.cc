@@ -11,9 +11,7 @@ UpgradeOperator::UpgradeOperator(World& world, const Scenario& scenario)
     : world_(world),
       scenario_(scenario),
       process_(world.AddProcess({.name = "upgrade operator", .role = kMetaRole})),
-      router_(process_.GetNetwork(), scenario.config) {}
-
-void UpgradeOperator::Start() {
+      router_(process_.GetNetwork(), scenario.config) {
   if (scenario_.config.feature_level != kFirstFeatureLevel) return;
   for (const NodeConfig& node : scenario_.config.nodes) {
     nodes_[node.id] = {};
@@ -21,6 +19,10 @@ void UpgradeOperator::Start() {
     environment.highest_feature_level = kFirstFeatureLevel;
     environment.require_feature_level = std::bind_front(&UpgradeOperator::RequireLevel, this, node);
   }
+}
+
+void UpgradeOperator::Start() {
+  if (nodes_.empty()) return;
   process_.Invoke([this] {
     tasks_.Spawn(RunUpgrades());
     tasks_.Spawn(WatchMaps());

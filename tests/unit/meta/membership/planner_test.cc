@@ -153,5 +153,15 @@ TEST_F(PlannerTest, ChunksSpanDomainsAndAnAddedNodeReplacesOneReplica) {
   EXPECT_NEAR(moved_count, 500, 100);
 }
 
+TEST_F(PlannerTest, AnEmptyNodeCannotLeaveGroupsThatGrowToFiveVoters) {
+  CreateMap({.meta_count = 4});
+  map.set_feature_level(kFiveVotersLevel);
+  const NodeId empty_node = AddNode(kMetaRole);
+  pb::ChangeClusterRequest request;
+  request.set_meta_replica_count(5);
+  ASSERT_TRUE(ApplyOperatorChange(request, ReportHealth(), map).ok());
+  EXPECT_THAT(SetState(empty_node, pb::NODE_DRAINING).message(), HasSubstr("would remain for 5 copies"));
+}
+
 }  // namespace
 }  // namespace firn::meta
