@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/command_rules.h"
 #include "common/generation.h"
 #include "meta/hsm/records.h"
 #include "meta/state/deletions.h"
@@ -29,7 +30,8 @@ void DetachObject(ShardState& state, const pb::Inode& inode, const std::string& 
   pb::DetachedObject record;
   *record.mutable_object() = GetObject(inode);
   record.set_purge_clock_ns(state.header().purge_clock_ns());
-  if (record.object().id().action_id() == 0 && state.entry_version() >= pb::COMMAND_VERSION_FORMAT_3_REVISED)
+  if (record.object().id().action_id() == 0 &&
+      rules::kDetachedImportsNameTheirDeletion.AppliesTo(state.entry_version()))
     record.set_deletion_key(deletion_key);
   state.Put(MakeDetachedObjectKey(record.object().id()), record.SerializeAsString());
 }

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "cluster/placement.h"
+#include "common/command_rules.h"
 #include "common/limits.h"
 #include "common/sparse_map.h"
 #include "meta/state/archive_state.h"
@@ -63,7 +64,7 @@ std::optional<RestoredRange> BuildExtents(const ShardState& state, const pb::Res
       extent.set_offset(index * content.chunk_size());
       extent.set_length(std::min(content.chunk_size(), content.length() - extent.offset()));
       extent.mutable_chunk()->set_nonce(content.first_nonce() + index);
-      if (state.entry_version() >= pb::COMMAND_VERSION_FORMAT_3) extent.set_chunk_length(extent.length());
+      if (rules::kExtentsHaveChunkLengths.AppliesTo(state.entry_version())) extent.set_chunk_length(extent.length());
       // One part beyond the limit tells FillReleasedRange where to stop.
       std::vector<pb::Extent> parts =
           map ? map->UnpackLastExtents(extent, inode.released_length(), GetFillLimit(state) + 1) : std::vector{extent};
@@ -110,12 +111,12 @@ uint64_t FileActions::QueueRestore(uint32_t uid, bool has_blocked_reader) {
     // Until its node has rebuilt it, the missing copy of an adopted object has the other's volume. Claims and
     // rejections name only the volume, and would mistake one for the other.
     auto& locations = *action_.mutable_locations();
-    if (state_.entry_version() >= pb::COMMAND_VERSION_FORMAT_3_REVISED && locations.size() > 1 &&
+    if (rules::kRestoresListEachVolumeOnce.AppliesTo(state_.entry_version()) && locations.size() > 1 &&
         locations[0].volume() == locations[1].volume()) {
       locations.RemoveLast();
     }
   }
-  if (uid != action_.restore_uid() && state_.entry_version() >= pb::COMMAND_VERSION_FORMAT_4)
+  if (uid != action_.restore_uid() && rules::kRequestersMayCancel.AppliesTo(state_.entry_version()))
     action_.set_has_other_requester(true);
   if (has_blocked_reader) action_.set_has_blocked_reader(true);
   return action_.restore_id();
@@ -123,7 +124,8 @@ uint64_t FileActions::QueueRestore(uint32_t uid, bool has_blocked_reader) {
 
 bool FileActions::UpdateReservation() {
   const uint64_t unneeded_size = action_.size() - std::min(action_.size(), GetMaxReleasedBytes(inode_));
-  if (state_.entry_version() < pb::COMMAND_VERSION_FORMAT_3 || unneeded_size == action_.unneeded_size()) return false;
+  if (!rules::kRestoreReservationsShrink.AppliesTo(state_.entry_version()) || unneeded_size == action_.unneeded_size())
+    return false;
   action_.set_unneeded_size(unneeded_size);
   return true;
 }
@@ -268,7 +270,7 @@ void FileActions::EndAll(ErrorCode error) {
     // Nothing else would release the steps of an unfinished swap. After IO_ERROR they may be all that is left.
     const bool is_partly_swapped = IsArchivedAndClean(inode_) && inode_.released_length() < inode_.attributes().size();
     if (is_partly_swapped && error != pb::IO_ERROR && error != pb::STALE &&
-        state_.entry_version() >= pb::COMMAND_VERSION_FORMAT_3_REVISED)
+        rules::kAbortedRestoresReleaseTheirParts.AppliesTo(state_.entry_version()))
       ReleaseContent(state_, inode_);
   }
   if (action_.archive_id() != 0) {
@@ -285,10 +287,10 @@ void FileActions::RelocateCopy(const pb::ArchiveLocation& location, NodeId repla
   ReplaceLocation(locations, location, replaced_node);
   // A node that was drained repacks copies whose locations no inode has. A claim could never use such a location.
   const bool is_surplus = std::ranges::count(locations, location.node(), &pb::ArchiveLocation::node) == 0;
-  if (is_surplus && state_.entry_version() > pb::COMMAND_VERSION_SPARSE_ARCHIVES) return;
+  if (is_surplus && rules::kSurplusLocationsAreIgnored.AppliesTo(state_.entry_version())) return;
   if (action_.restore_id() == 0) return;
   // A restore that has rejected the copy on `replaced_node` no longer lists it, so `location` is added.
-  const bool is_rejected = state_.entry_version() >= pb::COMMAND_VERSION_FORMAT_4 &&
+  const bool is_rejected = rules::kRelocationsRenewRejectedCopies.AppliesTo(state_.entry_version()) &&
                            std::ranges::count(action_.locations(), replaced_node, &pb::ArchiveLocation::node) == 0;
   ReplaceLocation(*action_.mutable_locations(), location, is_rejected ? 0 : replaced_node);
 }
@@ -371,7 +373,8 @@ ErrorCode ReleaseIfAllowed(ShardState& state, pb::Inode& inode, const pb::Releas
   if (check.error() != pb::OK) return check.error();
   if (!NamesObject(inode, check.confirmed_object())) return pb::NOT_ARCHIVED;
   ReleaseContent(state, inode);
-  if (state.entry_version() >= pb::COMMAND_VERSION_FORMAT_3) RemovePins(inode, [](const pb::Pin&) { return true; });
+  if (rules::kReleasesRemovePins.AppliesTo(state.entry_version()))
+    RemovePins(inode, [](const pb::Pin&) { return true; });
   state.PutInode(inode);
   return pb::OK;
 }

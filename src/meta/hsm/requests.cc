@@ -1,6 +1,7 @@
 // The transitions that clients cause: archive, release, restore and cancel requests, writes and unlinks.
 #include <sys/stat.h>
 
+#include "common/command_rules.h"
 #include "common/limits.h"
 #include "common/permissions.h"
 #include "meta/hsm/file_actions.h"
@@ -14,7 +15,7 @@ namespace {
 
 // A reader may cancel what nobody else has requested.
 bool IsOnlyRequester(const ShardState& state, const pb::Credentials& caller, const pb::Attributes& attributes) {
-  if (state.entry_version() < pb::COMMAND_VERSION_FORMAT_4) return false;
+  if (!rules::kRequestersMayCancel.AppliesTo(state.entry_version())) return false;
   const std::optional<pb::Action> action = GetAction(state, attributes.fid());
   if (!action) return HasAccess(caller, attributes, kReadAccess);
   return action->archive_id() == 0 && action->restore_uid() == caller.uid() && !action->has_other_requester();
@@ -74,7 +75,8 @@ uint64_t RequestRestore(ShardState& state, pb::Inode& inode, uint32_t uid, const
   }
   if (inode.released_length() == 0) {
     FinishRestore(state, inode);
-    if (state.entry_version() >= pb::COMMAND_VERSION_FORMAT_3 && IsArchivedAndClean(inode) && NeedsOwnCopies(inode))
+    if (rules::kRestoredImportsAreArchived.AppliesTo(state.entry_version()) && IsArchivedAndClean(inode) &&
+        NeedsOwnCopies(inode))
       RequestArchive(state, inode, uid, file);
     state.PutInode(inode);
     return 0;
@@ -91,7 +93,8 @@ ErrorCode RequestRelease(ShardState& state, pb::Inode& inode, const pb::MutateCo
   if (inode.attributes().is_released()) {
     if (!IsArchivedAndClean(inode)) return pb::NOT_ARCHIVED;
     // Pins outlast a restore that has failed or was cancelled.
-    if (inode.attributes().action() == pb::ACTION_NONE || state.entry_version() >= pb::COMMAND_VERSION_FORMAT_3_REVISED)
+    if (inode.attributes().action() == pb::ACTION_NONE ||
+        rules::kReleasesUnpinDuringActions.AppliesTo(state.entry_version()))
       RequestUnpin(state, inode, pb::Credentials());
     return pb::OK;
   }
@@ -108,7 +111,7 @@ ErrorCode ChangeFlags(ShardState& state, pb::Inode& inode, const pb::MutateComma
   const uint32_t old_flags = inode.hsm_flags() & kAllFlags;
   const uint32_t new_flags = (old_flags | file.set_flags()) & ~file.clear_flags() & kAllFlags;
   uint32_t user_flags = FromUserFlags(inode.hsm_flags());
-  if (IsSuperuser(command.caller()) || state.entry_version() < pb::COMMAND_VERSION_FORMAT_4) {
+  if (IsSuperuser(command.caller()) || !rules::kFlagsOfUsersAreTracked.AppliesTo(state.entry_version())) {
     user_flags &= ~file.set_flags();
   } else {
     if ((old_flags & ~user_flags & ~new_flags) != 0) return pb::NOT_PERMITTED;

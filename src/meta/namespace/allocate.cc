@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/command_rules.h"
 #include "common/limits.h"
 #include "meta/namespace/inode_operations.h"
 #include "meta/state/layout.h"
@@ -12,7 +13,7 @@ ErrorCode Allocate(ShardState& state, const pb::Credentials& caller, const pb::A
   pb::Attributes& attributes = *inode.mutable_attributes();
   if (!S_ISREG(attributes.mode()) || request.length() == 0) return pb::INVALID_ARGUMENT;
   if (request.offset() > kMaxFileSize || request.length() > kMaxFileSize - request.offset()) return pb::FILE_TOO_LARGE;
-  const bool is_initial_version = state.entry_version() == pb::COMMAND_VERSION_INITIAL;
+  const bool is_initial_version = !rules::kPrivilegesAreStrict.AppliesTo(state.entry_version());
   if (is_initial_version && request.punch_hole() && request.offset() < inode.released_length())
     return pb::NOT_SUPPORTED;
 
@@ -24,7 +25,7 @@ ErrorCode Allocate(ShardState& state, const pb::Credentials& caller, const pb::A
   const bool is_append = !request.punch_hole() && attributes.size() != 0;
   if (does_grow) attributes.set_size(end);
   // A compaction must commit at the data_version that its copy chunks state.
-  if (does_grow && state.entry_version() >= pb::COMMAND_VERSION_FORMAT_3_REVISED)
+  if (does_grow && rules::kGrowthChangesLayoutGeneration.AppliesTo(state.entry_version()))
     attributes.set_layout_generation(attributes.layout_generation() + 1);
   if (request.punch_hole() || does_grow) {
     RecordContentChange(state, caller, inode, is_append);

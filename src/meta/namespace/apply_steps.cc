@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/command_rules.h"
 #include "meta/hsm/detached_objects.h"
 #include "meta/hsm/transitions.h"
 #include "meta/namespace/inode_operations.h"
@@ -118,7 +119,7 @@ void UpdateNameHint(const pb::Step::ChangeLinks& change, const Steps& steps, pb:
 void ChangeLinks(ShardState& state, const pb::Step& change, const Steps& steps) {
   const pb::Step::ChangeLinks& step = change.change_links();
   pb::Inode inode = GetCheckedInode(state, step.fid());
-  if (inode.has_tiering() && state.entry_version() >= pb::COMMAND_VERSION_FORMAT_3)
+  if (inode.has_tiering() && rules::kOtherNamesHaveHints.AppliesTo(state.entry_version()))
     UpdateOtherNameHints(step, *inode.mutable_tiering());
   if (inode.has_tiering()) UpdateNameHint(step, steps, inode);
   pb::Attributes& attributes = *inode.mutable_attributes();

@@ -4,6 +4,7 @@
 #include <tuple>
 #include <vector>
 
+#include "common/command_rules.h"
 #include "common/extents.h"
 #include "common/limits.h"
 
@@ -148,7 +149,7 @@ bool RemoveOvertakenBytes(const ShardState& state, pb::MutateCommand& command, u
   if (!EndsAtVersion(history, inode.attributes().data_version()) || base_version < history.start_data_version())
     return false;
   const bool is_ordered = commit.precedes_other_changes() && command.has_no_stale_readers();
-  const bool is_append = commit.is_append() && state.entry_version() >= pb::COMMAND_VERSION_FORMAT_3_REVISED;
+  const bool is_append = commit.is_append() && rules::kAppendsAreDistinguished.AppliesTo(state.entry_version());
   for (const Change& change : history.changes()) {
     const auto is_overtaken = [&](const pb::Extent& extent) {
       return std::max(extent.offset(), change.begin()) < std::min(extent.offset() + extent.length(), change.end());

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/command_rules.h"
 #include "common/limits.h"
 #include "common/permissions.h"
 #include "meta/namespace/inode_operations.h"
@@ -17,7 +18,7 @@ bool IsSameInode(const pb::DirectoryEntry& first, const pb::DirectoryEntry& seco
 
 // The commit of an intent can follow the reply, and so the caller's next call. The entry that checks a step cannot.
 void StampStep(const ShardState& state, pb::Step& step) {
-  if (state.entry_version() < pb::COMMAND_VERSION_FORMAT_3) return;
+  if (!rules::kStepsAreStamped.AppliesTo(state.entry_version())) return;
   step.set_check_time(state.entry_time());
   step.set_check_sequence(GetUniqueEntryIndex(state));
 }
@@ -92,7 +93,7 @@ class StepChecker {
   }
 
   void RecordFreedUsage(const pb::Inode& replaced) {
-    if (state_.entry_version() < pb::COMMAND_VERSION_FORMAT_4) return;
+    if (!rules::kReplacedFilesFreeProjectQuota.AppliesTo(state_.entry_version())) return;
     if (replaced.attributes().project() == 0 || replaced.attributes().link_count() != 1) return;
     check_results_.set_freed_project(replaced.attributes().project());
     check_results_.set_freed_bytes(static_cast<uint64_t>(GetCharge(replaced).usage.bytes));
@@ -113,7 +114,7 @@ class StepChecker {
     if (S_ISDIR(attributes.mode())) before.usage.bytes = 1;
     Charge after = before;
     after.owner.project = step.new_project();
-    if (state_.entry_version() < pb::COMMAND_VERSION_FORMAT_3) return CheckQuotas(before, after);
+    if (!rules::kProjectQuotaIsACheckResult.AppliesTo(state_.entry_version())) return CheckQuotas(before, after);
     check_results_.set_exceeds_target_project(state_.usage().CheckChange(before, after) != pb::OK);
   }
 
@@ -134,7 +135,8 @@ class StepChecker {
   // `removed_fid` is the inode that loses its name in `parent`, or 0.
   void CheckWriteAccess(const pb::Attributes& parent, Fid removed_fid) {
     // With an ACL, one group must grant both.
-    const uint32_t search_bit = state_.entry_version() >= pb::COMMAND_VERSION_FORMAT_3 ? kExecuteAccess : 0;
+    const uint32_t search_bit =
+        rules::kWriteAccessIncludesSearch.AppliesTo(state_.entry_version()) ? kExecuteAccess : 0;
     if (!HasAccess(caller_, parent, kWriteAccess | search_bit)) {
       RecordError(check_results_, pb::ACCESS_DENIED, ErrorPrecedence::kWriteAccess);
     } else if (removed_fid != 0 && (parent.mode() & S_ISVTX) != 0 && !IsOwnerOrSuperuser(caller_, parent)) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/command_rules.h"
 #include "common/content_change.h"
 #include "common/extents.h"
 #include "common/limits.h"
@@ -48,12 +49,12 @@ bool HasValidSources(const pb::CommitWrite& request) {
 }  // namespace
 
 uint32_t GetUnprivilegedMode(const ShardState& state, const pb::Credentials& caller, const pb::Attributes& attributes) {
-  const bool is_strict = state.entry_version() >= pb::COMMAND_VERSION_STRICT_PRIVILEGES;
+  const bool is_strict = rules::kPrivilegesAreStrict.AppliesTo(state.entry_version());
   return attributes.mode() & ~GetPrivilegeBits(is_strict ? caller : pb::Credentials::default_instance(), attributes);
 }
 
 WallTime GetChangeTime(const ShardState& state, const pb::Attributes& attributes) {
-  if (state.entry_version() < pb::COMMAND_VERSION_FORMAT_3_SECOND_REVISION) return state.entry_time();
+  if (!rules::kChangeTimesIncrease.AppliesTo(state.entry_version())) return state.entry_time();
   return GetNextChangeTime(attributes, state.entry_time());
 }
 
@@ -72,9 +73,10 @@ void RecordContentChange(ShardState& state, const pb::Credentials& caller, pb::I
                          std::optional<WallTime> write_time) {
   pb::Attributes& attributes = *inode.mutable_attributes();
   const uint64_t previous_version = attributes.data_version();
-  AdvanceDataVersion(state.header(), is_append && state.entry_version() >= pb::COMMAND_VERSION_FORMAT_3_REVISED,
+  AdvanceDataVersion(state.header(), is_append && rules::kAppendsAreDistinguished.AppliesTo(state.entry_version()),
                      attributes);
-  if (state.entry_version() >= pb::COMMAND_VERSION_FORMAT_4) RecordGenerationEnd(previous_version, attributes);
+  if (rules::kGenerationEndsAreRecorded.AppliesTo(state.entry_version()))
+    RecordGenerationEnd(previous_version, attributes);
   RecordModification(state, caller, attributes, write_time);
   ShortenReleasedRange(state, inode);
   hsm::HandleContentChange(state, inode);

@@ -6,6 +6,7 @@
 
 #include "archive/imported_volume.h"
 #include "common/checksum.h"
+#include "common/command_rules.h"
 #include "common/limits.h"
 #include "common/permissions.h"
 #include "meta/namespace/plan.h"
@@ -38,7 +39,7 @@ bool AreAllNamesNew(const ShardState& state, const pb::Import& request) {
 bool IsSameObject(const ShardState& state, Fid fid, const pb::Import::File& file) {
   const std::optional<pb::Inode> inode = state.GetInode(fid);
   if (!inode || !inode->hsm().has_object() || inode->hsm().object().size() != file.size()) return false;
-  if (state.entry_version() >= pb::COMMAND_VERSION_FORMAT_3 && !IsArchivedAndClean(*inode)) return false;
+  if (rules::kRepeatedImportsMustBeClean.AppliesTo(state.entry_version()) && !IsArchivedAndClean(*inode)) return false;
   if (file.checksum() == kUnknownChecksum) return inode->attributes().mtime() == file.mtime();
   return inode->hsm().object().checksum() == file.checksum();
 }
@@ -54,7 +55,7 @@ ErrorCode ImportFiles(ShardState& state, const pb::Credentials& caller, const pb
   if (!S_ISDIR(parent->attributes().mode())) return pb::NOT_DIRECTORY;
 
   const bool are_all_names_new = AreAllNamesNew(state, request);
-  const Fid recorded_parent = state.entry_version() >= pb::COMMAND_VERSION_PARENTS ? request.parent() : 0;
+  const Fid recorded_parent = rules::kInodesListParents.AppliesTo(state.entry_version()) ? request.parent() : 0;
   int64_t created_count = 0;
   pb::DirectoryEntry entry;
   entry.set_type(S_IFREG);

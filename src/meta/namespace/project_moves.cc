@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/command_rules.h"
+
 namespace firn::meta {
 namespace {
 
@@ -21,7 +23,7 @@ Usage GetMovedUsage(const ShardState& state, const Steps& steps, Fid project) {
 void CheckPreparedProjectMoves(const ShardState& state, const std::map<uint64_t, pb::PrepareRequest>& intents,
                                const Steps& steps, pb::CheckResults& check_results) {
   const auto step = std::ranges::find_if(steps, SetsProject);
-  if (step == steps.end() || state.entry_version() < pb::COMMAND_VERSION_FORMAT_3_REVISED) return;
+  if (step == steps.end() || !rules::kProjectMovesCheckMovedUsage.AppliesTo(state.entry_version())) return;
   const Fid project = step->change_links().new_project();
   Charge before{.usage = GetMovedUsage(state, steps, project)};
   if (before.usage.files == 0) return;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/attribute_changes.h"
+#include "common/command_rules.h"
 #include "common/content_change.h"
 #include "common/limits.h"
 #include "common/permissions.h"
@@ -32,7 +33,7 @@ ErrorCode CheckOwnership(const ShardState& state, const pb::Credentials& caller,
 
   const bool can_write = request.is_open_for_writing() || HasAccess(caller, attributes, kWriteAccess);
   if (request.has_uid() || request.has_gid() || request.has_atime() || request.has_mtime()) return pb::NOT_PERMITTED;
-  if (state.entry_version() >= pb::COMMAND_VERSION_FORMAT_3) {
+  if (rules::kImplicitModeChangesAreChecked.AppliesTo(state.entry_version())) {
     if (request.has_mode() && (request.is_never_implicit() || !S_ISREG(attributes.mode()))) return pb::NOT_PERMITTED;
     const bool is_truncation = request.has_size() || request.is_open_for_writing();
     if (!is_truncation && request.set_atime_to_now() != request.set_mtime_to_now()) return pb::NOT_PERMITTED;
@@ -99,7 +100,7 @@ ErrorCode SetAttributes(ShardState& state, const pb::Credentials& caller, const 
   if (const ErrorCode error = CheckQuotas(state, caller, request, inode); error != pb::OK) return error;
 
   const pb::Attributes previous = attributes;
-  if (state.entry_version() >= pb::COMMAND_VERSION_FORMAT_4 && SetsNothing(request)) {
+  if (rules::kEmptyChangesRemovePrivileges.AppliesTo(state.entry_version()) && SetsNothing(request)) {
     if (const ErrorCode error = RemovePrivilegeBits(state, caller, request, attributes); error != pb::OK) return error;
   }
   SetOwnerAndMode(state, caller, request, attributes);
@@ -107,7 +108,7 @@ ErrorCode SetAttributes(ShardState& state, const pb::Credentials& caller, const 
   // A client whose session has ended may still buffer writes, and only a new version supersedes them. That version
   // would cost an archived file its copy.
   const bool may_supersede_writes =
-      has_other_writer || (state.entry_version() >= pb::COMMAND_VERSION_FORMAT_3_REVISED &&
+      has_other_writer || (rules::kSameSizeTruncationsSupersedeWrites.AppliesTo(state.entry_version()) &&
                            (!attributes.is_archived() || attributes.is_dirty() || attributes.size() == 0));
   if (request.has_size() && (request.size() != attributes.size() || may_supersede_writes)) {
     Truncate(state, caller, request.size(), inode);

@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 
 #include "cluster/cluster_map.h"
+#include "common/command_rules.h"
 
 namespace firn::meta {
 namespace {
@@ -39,7 +40,9 @@ bool IsOfEarlierGeneration(const ShardState& state, const pb::HistoryClaim& clai
 void AddConflict(ShardState& state, const pb::HistoryConflict& conflict) {
   RemoveConflict(state, conflict.node());
   // A generation may have begun since the leader judged the claim.
-  if (state.entry_version() >= pb::COMMAND_VERSION_FORMAT_3 && IsOfEarlierGeneration(state, conflict.claim())) return;
+  if (rules::kOutdatedConflictsAreIgnored.AppliesTo(state.entry_version()) &&
+      IsOfEarlierGeneration(state, conflict.claim()))
+    return;
   *state.mutable_uncounted_header().mutable_history()->add_conflicts() = conflict;
 }
 
@@ -56,7 +59,7 @@ void AcceptHistory(ShardState& state, uint32_t min_generation) {
         {fid_sequence, conflict.claim().highest_fid_sequence(), conflict.claim().position().last_fid_sequence()});
   }
   // Each earlier generation has skipped FIDs too, also if no node has a position of it.
-  if (state.entry_version() >= pb::COMMAND_VERSION_FORMAT_3)
+  if (rules::kLostFidsAreSkipped.AppliesTo(state.entry_version()))
     fid_sequence = std::max(fid_sequence, generation * kSkippedFidCount);
   history.mutable_position()->set_generation(generation + 1);
   header.set_last_fid_sequence(fid_sequence + kSkippedFidCount);
@@ -69,7 +72,7 @@ void SkipFidsThrough(ShardState& state, Fid fid) {
   if (sequence <= state.header().last_fid_sequence()) return;
   pb::ShardHeader& header = state.mutable_header();
   header.set_last_fid_sequence(sequence + kSkippedFidCount);
-  if (state.entry_version() >= pb::COMMAND_VERSION_FORMAT_3)
+  if (rules::kLostFidsAreSkipped.AppliesTo(state.entry_version()))
     header.mutable_recovery()->set_last_lost_fid_sequence(header.last_fid_sequence());
 }
 

@@ -7,6 +7,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/command_rules.h"
 #include "common/extents.h"
 #include "common/limits.h"
 #include "meta/state/extent_store.h"
@@ -97,7 +98,7 @@ uint64_t InsertUncoveredParts(ShardState& state, pb::Inode& inode, const pb::Ext
 }
 
 void AddReplacedBytes(const ShardState& state, pb::Inode& inode, uint64_t byte_count) {
-  if (state.entry_version() < pb::COMMAND_VERSION_FORMAT_3) return;
+  if (!rules::kReplacedBytesAreCounted.AppliesTo(state.entry_version())) return;
   const uint64_t total = std::min(kMaxFileSize, inode.attributes().replaced_bytes() + byte_count);
   inode.mutable_attributes()->set_replaced_bytes(inode.resident_bytes() == 0 ? 0 : total);
 }
@@ -232,7 +233,7 @@ bool UsesAnyChunk(const ShardState& state, Fid fid, const std::set<ChunkId>& chu
 }
 
 void SetChunkLengths(const ShardState& state, std::vector<pb::Extent>& extents) {
-  if (state.entry_version() < pb::COMMAND_VERSION_FORMAT_3) return;
+  if (!rules::kExtentsHaveChunkLengths.AppliesTo(state.entry_version())) return;
   std::map<ChunkId, uint64_t> lengths;
   for (const pb::Extent& extent : extents) {
     uint64_t& length = lengths[ChunkId::FromProto(extent.chunk())];

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "common/command_rules.h"
 #include "common/limits.h"
 #include "common/lock_flags.h"
 #include "common/lock_ranges.h"
@@ -132,7 +133,7 @@ void LockStore::RemoveSession(uint64_t session_id) {
     if (records_.at(key).is_file_mapped()) mapped_fids.insert(std::get<0>(key));
     StoreRecord(key, {});
   }
-  if (mapped_fids.empty() || state_.entry_version() < pb::COMMAND_VERSION_FORMAT_3_SECOND_REVISION) return;
+  if (mapped_fids.empty() || !rules::kLocksOutliveMappings.AppliesTo(state_.entry_version())) return;
   std::vector<std::pair<OwnerKey, pb::LockRecord>> survivors;
   std::ranges::copy_if(records_, std::back_inserter(survivors), [&](const auto& entry) {
     return mapped_fids.contains(std::get<0>(entry.first)) && std::ranges::any_of(entry.second.locks(), IsPartialLock);

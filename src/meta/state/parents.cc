@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <set>
 
+#include "common/command_rules.h"
+
 namespace firn::meta {
 namespace {
 
@@ -103,7 +105,7 @@ void UpdateParents(ShardState& state, const pb::Step::ChangeLinks& step, pb::Ino
   const uint32_t link_count = inode.attributes().link_count();
   const bool begins_overflow = step.delta() == 1 && link_count == kMaxParentCount + 1 &&
                                parents.size() == kMaxParentCount &&
-                               state.entry_version() >= pb::COMMAND_VERSION_FORMAT_3_SECOND_REVISION;
+                               rules::kParentListsOverflow.AppliesTo(state.entry_version());
   if (link_count <= 1) ClearOverflow(state, inode);  // A restore removes any number of names in one step.
   if (begins_overflow || inode.overflow_name_count() != 0) return UpdateWithOverflow(state, step, inode);
   if (link_count == 0 || (link_count == 1 && step.added_parent() != 0)) parents.Clear();

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <map>
 
+#include "common/command_rules.h"
+
 namespace firn::meta {
 namespace {
 
@@ -95,7 +97,7 @@ uint64_t GetUserPinTotal(const ShardState& state, uint32_t uid) {
 
 bool FitsPinLimits(const ShardState& state, const pb::Inode& inode, uint32_t uid, const pb::PinLimits& limits) {
   if (IsPinnedBy(inode, uid)) return true;
-  const bool caps_size = state.entry_version() >= pb::COMMAND_VERSION_FORMAT_3_REVISED;
+  const bool caps_size = rules::kPinnedSizesAreCapped.AppliesTo(state.entry_version());
   const uint64_t size = caps_size ? GetPinnedSize(inode) : GetCountedSize(inode);
   if (!IsPinned(inode) && state.header().counters().pinned_bytes() + size > limits.total_bytes()) return false;
   return GetUserPinTotal(state, uid) + size <= limits.user_bytes();
@@ -103,9 +105,9 @@ bool FitsPinLimits(const ShardState& state, const pb::Inode& inode, uint32_t uid
 
 bool AddPin(const ShardState& state, pb::Inode& inode, uint32_t uid, uint64_t duration_ms,
             const pb::PinLimits& limits) {
-  if (state.entry_version() >= pb::COMMAND_VERSION_FORMAT_3_REVISED)
+  if (rules::kPinnedSizesAreCapped.AppliesTo(state.entry_version()))
     inode.mutable_tiering()->set_caps_pinned_size(true);
-  if (GetCountedSize(inode) == 0 && state.entry_version() < pb::COMMAND_VERSION_FORMAT_3_REVISED) return true;
+  if (GetCountedSize(inode) == 0 && !rules::kPinnedSizesAreCapped.AppliesTo(state.entry_version())) return true;
   const uint64_t end_ms = ToEpochMilliseconds(state.entry_time()) + duration_ms;
   auto& pins = *inode.mutable_tiering()->mutable_pins();
   if (const auto pin = std::ranges::find(pins, uid, &pb::Pin::uid); pin != pins.end()) {

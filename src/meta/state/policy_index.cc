@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "common/command_rules.h"
 #include "common/limits.h"
 #include "meta/state/archive_state.h"
 #include "meta/state/pins.h"
@@ -20,11 +21,11 @@ bool IsMostlyHoles(const pb::Inode& inode) {
 
 // The files that need an archive although they are clean, or have no resident data.
 bool NeedsArchive(const ShardState& state, const pb::Inode& inode) {
-  if (state.entry_version() < pb::COMMAND_VERSION_FORMAT_3) return false;
+  if (!rules::kPolicyArchivesReleasedFiles.AppliesTo(state.entry_version())) return false;
   if (!IsArchivedAndClean(inode)) {
     // Only an archive supersedes the copies of a file that has lost all its data.
     return inode.released_length() > 0 ||
-           (inode.hsm().has_object() && state.entry_version() >= pb::COMMAND_VERSION_FORMAT_4);
+           (inode.hsm().has_object() && rules::kPolicyArchivesEmptiedFiles.AppliesTo(state.entry_version()));
   }
   return !inode.attributes().is_released() && NeedsOwnCopies(inode) && (inode.hsm_flags() & pb::HSM_NO_ARCHIVE) == 0;
 }
@@ -35,15 +36,17 @@ void UpdateTieringState(const ShardState& state, const pb::Inode& previous, pb::
   const pb::Attributes& after = inode.attributes();
   const bool has_action = after.action() != pb::ACTION_NONE;
   const bool needs_archive = NeedsArchive(state, inode);
-  const bool keeps_pins = !inode.tiering().pins().empty() && state.entry_version() >= pb::COMMAND_VERSION_FORMAT_3;
+  const bool keeps_pins =
+      !inode.tiering().pins().empty() && rules::kPinsOutlastResidentData.AppliesTo(state.entry_version());
   if (after.link_count() == 0 || (inode.resident_bytes() == 0 && !has_action && !needs_archive && !keeps_pins)) {
-    if (state.entry_version() >= pb::COMMAND_VERSION_PARENTS) inode.set_last_use_time_s(GetLastUseSeconds(inode));
+    if (rules::kReleasesKeepLastUseTimes.AppliesTo(state.entry_version()))
+      inode.set_last_use_time_s(GetLastUseSeconds(inode));
     inode.clear_tiering();
     return;
   }
   pb::TieringState& tiering = *inode.mutable_tiering();
   tiering.set_allows_sparse_archive(IsMostlyHoles(inode) &&
-                                    state.entry_version() >= pb::COMMAND_VERSION_SPARSE_ARCHIVES);
+                                    rules::kPolicyArchivesSparseFiles.AppliesTo(state.entry_version()));
   tiering.set_needs_archive(needs_archive);
   const bool has_changed = before.data_version() != after.data_version();
   if (has_changed) tiering.set_change_time_ms(now_ms);
@@ -54,7 +57,7 @@ void UpdateTieringState(const ShardState& state, const pb::Inode& previous, pb::
   if (IsArchivedAndClean(inode) && !has_action && !needs_archive) {
     tiering.clear_change_time_ms();
     // The next change may bring no name, or an outdated one.
-    if (state.entry_version() < pb::COMMAND_VERSION_FORMAT_3_REVISED) tiering.clear_name_hint();
+    if (!rules::kNameHintsAreKeptCurrent.AppliesTo(state.entry_version())) tiering.clear_name_hint();
   }
 }
 
@@ -117,7 +120,7 @@ void SetNameHint(pb::Inode& inode, Fid parent, std::string_view name) {
 
 void OfferNameHint(const ShardState& state, pb::Inode& inode, const pb::HsmFile& file) {
   const auto& parents = inode.parents();
-  if (state.entry_version() >= pb::COMMAND_VERSION_FORMAT_3_REVISED && file.parent() != 0) {
+  if (rules::kNameHintsAreKeptCurrent.AppliesTo(state.entry_version()) && file.parent() != 0) {
     const bool is_current = GetShard(file.parent()) == state.shard()
                                 ? state.GetEntry(file.parent(), file.name()).value_or(pb::DirectoryEntry()).fid() ==
                                       inode.attributes().fid()

@@ -1,5 +1,6 @@
 #include "meta/state/projects.h"
 
+#include "common/command_rules.h"
 #include "meta/state/parents.h"
 
 namespace firn::meta {
@@ -20,7 +21,7 @@ bool DeferProjectExit(ShardState& state, pb::Inode& inode, Fid project) {
   const pb::Attributes& attributes = inode.attributes();
   const bool has_other_names = !S_ISDIR(attributes.mode()) && attributes.link_count() > 1;
   if (project != 0 || !has_other_names || !HasAllParents(inode)) return false;
-  if (state.entry_version() < pb::COMMAND_VERSION_FORMAT_3_REVISED) return false;
+  if (!rules::kUnlinkedProjectsAreReviewed.AppliesTo(state.entry_version())) return false;
   inode.set_may_span_projects(true);
   QueueProjectReview(state, inode);
   return true;
@@ -32,7 +33,7 @@ void ChangeProject(ShardState& state, pb::Inode& inode, Fid project, bool needs_
   if (!inode.may_span_projects() && DeferProjectExit(state, inode, project)) return;
   attributes.set_project(project);
   if (S_ISDIR(attributes.mode())) return AddPropagation(state, attributes.fid(), needs_parent_project);
-  if (state.entry_version() < pb::COMMAND_VERSION_FORMAT_3) return;
+  if (!rules::kLinkedFilesMaySpanProjects.AppliesTo(state.entry_version())) return;
   inode.set_may_span_projects(attributes.link_count() > 1);
   QueueProjectReview(state, inode);
 }

@@ -4,6 +4,7 @@
 
 #include <tuple>
 
+#include "common/command_rules.h"
 #include "common/reclamation.h"
 #include "common/versions.h"
 #include "meta/state/inode_encoding.h"
@@ -38,11 +39,12 @@ void SetUnstoredAttributes(const pb::ShardHeader& header, Fid fid, pb::Inode& in
 bool IsVisibleRecord(std::string_view key, pb::CommandVersion version) {
   const auto table = static_cast<Table>(key.front());
   return table == Table::kInode || table == Table::kEntry || table == Table::kXattrs || table == Table::kQuota ||
-         (table == Table::kIntent && version >= pb::COMMAND_VERSION_FORMAT_3_REVISED);
+         (table == Table::kIntent && rules::kIntentsCountAsChanges.AppliesTo(version));
 }
 
 void UpdateReclamationIndex(ShardState& state, const pb::Attributes& previous, bool needs_reclamation) {
-  if (NeedsReclamation(previous) == needs_reclamation || state.entry_version() < pb::COMMAND_VERSION_FORMAT_3_REVISED)
+  if (NeedsReclamation(previous) == needs_reclamation ||
+      !rules::kReclamationsAreIndexed.AppliesTo(state.entry_version()))
     return;
   std::string key = MakeKey(Table::kReclamation, previous.fid());
   needs_reclamation ? state.Put(std::move(key), "") : state.Delete(std::move(key));
@@ -103,7 +105,8 @@ Effects ShardState::FinishEntry(WriteBatch& batch) {
     pb::HistoryPosition& position = *header_.mutable_history()->mutable_position();
     position.set_change_count(position.change_count() + 1);
     position.set_change_branch(position.branch());
-    if (entry_version_ >= pb::COMMAND_VERSION_FORMAT_3) position.set_last_fid_sequence(header_.last_fid_sequence());
+    if (rules::kPositionsHaveFidSequences.AppliesTo(entry_version_))
+      position.set_last_fid_sequence(header_.last_fid_sequence());
   }
   if (std::exchange(is_header_changed_, false)) batch.Put(MakeKey(Table::kHeader), header_.SerializeAsString());
   for (auto& [key, value] : writes_) value ? batch.Put(key, std::move(*value)) : batch.Delete(key);
@@ -148,7 +151,8 @@ void ShardState::Write(std::string key, std::optional<std::string> value) {
     const Fid fid = GetKeyInteger(key, 0);
     if (DecodedInode& slot = GetDecodedInodeSlot(fid); slot.fid == fid) slot = {};
   }
-  if (entry_version_ >= pb::COMMAND_VERSION_FORMAT_3 && IsVisibleRecord(key, entry_version_)) mutable_header();
+  if (rules::kVisibleRecordsCountAsChanges.AppliesTo(entry_version_) && IsVisibleRecord(key, entry_version_))
+    mutable_header();
   writes_.insert_or_assign(std::move(key), std::move(value));
 }
 
@@ -195,7 +199,7 @@ void ShardState::PutInode(pb::Inode& inode) {
     const uint32_t bits = GetChangedBits(*previous, inode);
     if (bits != 0) effects_.changed_leases.push_back(MakeInodeLease(fid, bits));
   }
-  if (previous || entry_version_ >= pb::COMMAND_VERSION_FORMAT_4)
+  if (previous || rules::kPinTotalsCoverAllInodes.AppliesTo(entry_version_))
     UpdatePinTotals(*this, previous ? *previous : pb::Inode::default_instance(), inode);
   attributes.clear_fid();
   attributes.clear_archive_volume();
@@ -216,7 +220,7 @@ void ShardState::DeleteInode(Fid fid) {
   if (const auto previous = GetSharedInode(fid)) {
     usage_.RecordChange(fid, GetCharge(*previous), {});
     UpdateReclamationIndex(*this, previous->attributes(), false);
-    if (entry_version_ >= pb::COMMAND_VERSION_FORMAT_4)
+    if (rules::kPinTotalsCoverAllInodes.AppliesTo(entry_version_))
       UpdatePinTotals(*this, *previous, pb::Inode::default_instance());
   }
   Delete(MakeKey(Table::kInode, fid));
@@ -225,7 +229,7 @@ void ShardState::DeleteInode(Fid fid) {
 
 Fid ShardState::AllocateFid() {
   // A shard has no names before its first inode.
-  if (header_.last_fid_sequence() == 0 && entry_version_ >= pb::COMMAND_VERSION_PARENTS) {
+  if (header_.last_fid_sequence() == 0 && rules::kInodesListParents.AppliesTo(entry_version_)) {
     mutable_header().set_are_parents_recorded(true);
   }
   mutable_header().set_last_fid_sequence(header_.last_fid_sequence() + 1);
@@ -283,7 +287,7 @@ void ShardState::DeleteEntry(Fid parent, std::string_view name) {
 }
 
 void ShardState::CountEntries(int delta) {
-  if (entry_version_ < pb::COMMAND_VERSION_FORMAT_3) return;
+  if (!rules::kEntriesAreCounted.AppliesTo(entry_version_)) return;
   mutable_uncounted_header().set_min_entry_count(header_.min_entry_count() + delta);
 }
 

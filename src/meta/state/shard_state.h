@@ -11,6 +11,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include "common/command_rules.h"
 #include "common/time.h"
 #include "io/overlay.h"
 #include "meta/state/keys.h"
@@ -108,9 +109,9 @@ class ShardState {
   void AddChunkReferences(const ChunkId& chunk, int delta) { chunk_reference_deltas_[chunk] += delta; }
 
   // Counts one extent against kExtentBudget. Returns false if that is exhausted. Earlier formats have no budget.
-  bool TakeExtentBudget() { return entry_version_ < pb::COMMAND_VERSION_FORMAT_3 || --extent_budget_ >= 0; }
+  bool TakeExtentBudget() { return !rules::kExtentsHaveABudget.AppliesTo(entry_version_) || --extent_budget_ >= 0; }
   size_t GetExtentBudget() const {
-    return entry_version_ < pb::COMMAND_VERSION_FORMAT_3 ? SIZE_MAX / 2 : std::max(extent_budget_, 0);
+    return !rules::kExtentsHaveABudget.AppliesTo(entry_version_) ? SIZE_MAX / 2 : std::max(extent_budget_, 0);
   }
 
  private:
