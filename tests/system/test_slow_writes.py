@@ -79,7 +79,7 @@ def test_sigterm_reports_the_writes_that_it_cannot_commit(cluster):
     assert "the buffered writes to 1 files were not committed" in cluster.read_logs()["mount-0"]
 
 
-@expect_failure("syncfs commits no buffered write", strict=False)
+@expect_failure("syncfs commits no buffered write", raises=AssertionError)
 def test_syncfs_commits_buffered_writes(cluster):
     mount = cluster.get_process("mount-0")
     descriptor = os.open(cluster.mounts[0] / "file", os.O_WRONLY | os.O_CREAT)
