@@ -66,3 +66,20 @@ before the lock. `TimedCalls` does the same.
 
 Eleven sleeps wait for the storage nodes to record a shard's position (`POSITION_DELAY`). No status shows that yet. The leader knows each node's claim, so a
 count in `ShardStatus` would do.
+
+## CPU starvation as a fault
+
+An overloaded machine has found at least 12 bugs by accident, and the isolation above removes that accident. Two deliberate faults were built.
+
+| Fault | For | Against |
+| --- | --- | --- |
+| A seeded 30% of all threads share one core with 12 busy loops, and are drawn again every 0.2 s | Delays one thread of a process while its others run | Takes a core, of perhaps two, and delays any other test's thread that is placed there. The delays depend on the kernel's scheduler |
+| Each process is stopped for a seeded 1 to 300 ms after a mean of 100 ms, about 40% of the time | Needs no CPU, and is the same on every machine | Stops all threads of a process together. Cannot be combined with a test's own pauses |
+
+The second was chosen, because one test must not disturb the others. Both tests passed 2 runs each under the first and 20 each under the second, so neither has found a bug yet.
+Races between the threads of one process are left to ThreadSanitizer and to the tests that pin a caller.
+
+## Expected failures
+
+Two became strict after 20 of 20 runs had failed as expected: `syncfs`, and the replaced file behind `O_PATH`, which now waits until the file has been freed.
+`test_noreplace_onto_an_entry_of_the_source_gives_eexist` cannot, because it needs a lease to expire within one call, and no status shows a single lease.

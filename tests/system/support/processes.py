@@ -1,7 +1,9 @@
 """Process state from /proc."""
 
 import contextlib
+import itertools
 import os
+import random
 import signal
 import threading
 import time
@@ -10,6 +12,9 @@ from pathlib import Path
 # Among the fields of `stat` that follow the command name.
 CPU_TICK_INDEXES = (11, 12)
 THREAD_COUNT_INDEX = 17
+# Of a starved process, in seconds. The longest stall stays below the shortest silence that counts as a failure.
+MEAN_RUN_DURATION = 0.1
+STALL_DURATIONS = (0.001, 0.003, 0.01, 0.03, 0.1, 0.3)
 
 
 def read_stat_fields(directory):
@@ -68,12 +73,14 @@ def get_resident_bytes(pid):
 
 
 @contextlib.contextmanager
-def throttle_process(pid, stop_seconds, run_seconds):
-    """Stops and continues `pid` in a cycle for the duration of a with block."""
+def stall_process(pid, cycles):
+    """Stops and continues `pid` for the duration of a with block. `cycles` yields the seconds to stop and to run."""
     is_done = threading.Event()
 
     def run_cycles():
-        while not is_done.wait(run_seconds):
+        for stop_seconds, run_seconds in cycles:
+            if is_done.wait(run_seconds):
+                return
             send_signal(pid, signal.SIGSTOP)
             time.sleep(stop_seconds)
             send_signal(pid, signal.SIGCONT)
@@ -85,3 +92,21 @@ def throttle_process(pid, stop_seconds, run_seconds):
     finally:
         is_done.set()
         thread.join()
+
+
+def throttle_process(pid, stop_seconds, run_seconds):
+    return stall_process(pid, itertools.repeat((stop_seconds, run_seconds)))
+
+
+@contextlib.contextmanager
+def starve_processes(pids):
+    """Stalls each of `pids` at random, as an overloaded machine does. The test's seed decides the cycles."""
+
+    def draw_cycles(generator):
+        while True:
+            yield generator.choice(STALL_DURATIONS), generator.expovariate(1 / MEAN_RUN_DURATION)
+
+    with contextlib.ExitStack() as stack:
+        for pid in pids:
+            stack.enter_context(stall_process(pid, draw_cycles(random.Random(random.getrandbits(64)))))
+        yield
