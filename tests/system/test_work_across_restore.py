@@ -13,7 +13,7 @@ import pytest
 
 from support.errors import get_errno
 from support.manifest import run_import
-from support.marks import expect_failure, requires_root
+from support.marks import requires_root
 from support.recovery import read_conflicting_files, run_operator_command, swap_metadata_disks
 from support.usage import read_usage
 
