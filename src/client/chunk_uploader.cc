@@ -41,10 +41,10 @@ Task<Result<ChunkId>> ChunkUploader::Store(Fid fid, std::shared_ptr<const std::s
 
 Task<Result<ChunkId>> ChunkUploader::Upload(Fid fid, std::shared_ptr<const std::string> data, uint64_t nonce) {
   const uint64_t ticket = window_.Add(data->size());
-  write_buffer_.SetUploadBacklogFull(window_.IsBacklogFull());
+  write_budget_.SetUploadBacklogFull(window_.IsBacklogFull());
   const absl::Cleanup remove = [this, size = data->size()] {
     window_.Remove(size);
-    write_buffer_.SetUploadBacklogFull(window_.IsBacklogFull());
+    write_budget_.SetUploadBacklogFull(window_.IsBacklogFull());
   };
   co_await window_.WaitUntilStart(ticket);
   const TimePoint start_time = GetNow();
@@ -69,7 +69,7 @@ Task<> ChunkUploader::WaitForBacklog() {
   while (IsBacklogFull()) {
     const TimePoint wake_time = std::min(deadline, GetProgressTime() + kRequestTimeout);
     if (GetNow() >= wake_time) break;
-    co_await write_buffer_.WaitForRelease(wake_time);
+    co_await write_budget_.WaitForRelease(wake_time);
   }
 }
 
@@ -128,7 +128,7 @@ Task<> ChunkUploader::CheckCapacity() {
   const auto capacity = co_await chunks_.GetCapacity(next_check_time_);
   if (!capacity.ok()) co_return;
   // For data that was buffered before the check, and for other clients.
-  const uint64_t margin = std::min({write_buffer_.GetLimit(), capacity->total_bytes / 8, capacity->available_bytes});
+  const uint64_t margin = std::min({write_budget_.GetLimit(), capacity->total_bytes / 8, capacity->available_bytes});
   safe_total_ = start_total + capacity->available_bytes - margin;
 }
 

@@ -7,7 +7,7 @@
 
 #include "client/namespace_reader.h"
 #include "client/upload_window.h"
-#include "client/write_buffer.h"
+#include "client/write_budget.h"
 #include "data/chunk_client.h"
 
 namespace firn {
@@ -21,8 +21,8 @@ static_assert(kSpaceTimeout + kSpaceRetryDelay < kRequestTimeout);
 // Stores new chunks under current epochs, and tracks whether the data nodes are running out of space.
 class ChunkUploader {
  public:
-  ChunkUploader(ChunkClient& chunks, SessionPool& sessions, NamespaceReader& reader, WriteBuffer& write_buffer)
-      : chunks_(chunks), sessions_(sessions), reader_(reader), write_buffer_(write_buffer) {}
+  ChunkUploader(ChunkClient& chunks, SessionPool& sessions, NamespaceReader& reader, WriteBudget& write_budget)
+      : chunks_(chunks), sessions_(sessions), reader_(reader), write_budget_(write_budget) {}
 
   // Retries until the chunk is durable or has failed permanently. Fails with NO_SPACE if the disks are full and
   // the tiering policy does not free enough of them within kSpaceTimeout. The default nonce is random.
@@ -51,7 +51,7 @@ class ChunkUploader {
   ChunkClient& chunks_;
   SessionPool& sessions_;
   NamespaceReader& reader_;
-  WriteBuffer& write_buffer_;
+  WriteBudget& write_budget_;
   UploadWindow window_;
   struct UploadingFile {
     TimePoint start_time = GetNow();

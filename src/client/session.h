@@ -7,10 +7,10 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "client/caller.h"
-#include "client/handle_table.h"
 #include "client/layout_watch.h"
 #include "client/lease_cache.h"
 #include "client/position_reporter.h"
+#include "client/session_handles.h"
 #include "client/types.h"
 #include "cluster/leader_clock.h"
 #include "cluster/meta_methods.h"
@@ -86,7 +86,7 @@ class Session {
   Task<> ReportPendingUnlock(Fid fid);
 
   LeaseCache& GetCache() { return cache_; }
-  HandleTable& GetHandles() { return handles_; }
+  SessionHandles& GetHandles() { return handles_; }
   LayoutWatch::Registry& GetLayoutWatches() { return layout_watches_; }
 
   // Whether `fid` has locks that ended with an earlier session.
@@ -159,7 +159,7 @@ class Session {
   SessionContext& context_;
   const ShardId shard_;
   LeaseCache cache_;
-  HandleTable handles_;
+  SessionHandles handles_;
   LayoutWatch::Registry layout_watches_;
   LeaderClock leader_clock_;
   PositionReporter positions_{context_.router, shard_};

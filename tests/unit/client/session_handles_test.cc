@@ -1,19 +1,19 @@
-#include "client/handle_table.h"
+#include "client/session_handles.h"
 
 #include <gtest/gtest.h>
 
 namespace firn {
 namespace {
 
-pb::PollRequest AnswerQuery(HandleTable& handles) {
+pb::PollRequest AnswerQuery(SessionHandles& handles) {
   handles.Query(kRootFid);
   pb::PollRequest request;
   if (handles.HasUrgentCloses()) handles.MoveClosesTo(request);
   return request;
 }
 
-TEST(ClientHandleTableTest, ReaderClosesTheRegistrationOfACancelledCreateOnce) {
-  HandleTable handles;
+TEST(ClientSessionHandlesTest, ReaderClosesTheRegistrationOfACancelledCreateOnce) {
+  SessionHandles handles;
   const uint64_t create_sequence = handles.BeginCreate();
   handles.Acquire(kRootFid);
   const uint64_t read_sequence = handles.BeginRegistration(kRootFid);

@@ -1,4 +1,4 @@
-#include "client/handle_table.h"
+#include "client/session_handles.h"
 
 #include "common/clock_drift.h"
 #include "common/lease_terms.h"
@@ -11,7 +11,7 @@ constexpr size_t kCloseBatchSize = 512;
 
 }  // namespace
 
-void HandleTable::Handle::ReportUses(Fid fid, pb::Handle& report) {
+void SessionHandles::Handle::ReportUses(Fid fid, pb::Handle& report) {
   report.set_fid(fid);
   report.set_sequence(sequence);
   for (const pb::HandleUse use : {pb::USE_WRITE, pb::USE_EXECUTE}) {
@@ -20,11 +20,11 @@ void HandleTable::Handle::ReportUses(Fid fid, pb::Handle& report) {
   registered_use_bits &= report.use_bits();
 }
 
-void HandleTable::Acquire(Fid fid) {
+void SessionHandles::Acquire(Fid fid) {
   if (handles_[fid].reference_count++ == 0) closed_fids_.erase(fid);
 }
 
-void HandleTable::Release(Fid fid) {
+void SessionHandles::Release(Fid fid) {
   Handle& handle = handles_.at(fid);
   if (--handle.reference_count > 0) return;
   writable_fids_.erase(fid);
@@ -36,42 +36,42 @@ void HandleTable::Release(Fid fid) {
   has_urgent_close_ |= handle.is_queried || handle.write_mode == pb::WRITE_SHARED;
 }
 
-uint64_t HandleTable::BeginRegistration(Fid fid) {
+uint64_t SessionHandles::BeginRegistration(Fid fid) {
   Adopt(fid, ++last_sequence_);
   return last_sequence_;
 }
 
-void HandleTable::SetWriteMode(Fid fid, pb::WriteMode write_mode, TimePoint request_time) {
+void SessionHandles::SetWriteMode(Fid fid, pb::WriteMode write_mode, TimePoint request_time) {
   Handle& handle = handles_.at(fid);
   handle.write_mode = write_mode;
   handle.write_mode_expiry = request_time + ShortenByClockDrift(kWriteModeDuration);
 }
 
-uint64_t HandleTable::BeginCreate() {
+uint64_t SessionHandles::BeginCreate() {
   create_sequences_.insert(++last_sequence_);
   return last_sequence_;
 }
 
-void HandleTable::Adopt(Fid fid, uint64_t sequence) {
+void SessionHandles::Adopt(Fid fid, uint64_t sequence) {
   Handle& handle = handles_.at(fid);
   handle.sequence = std::max(handle.sequence, sequence);
   handle.first_sequence = std::min(handle.first_sequence, sequence);
 }
 
-void HandleTable::ConfirmReservation(Fid fid, uint64_t reservation, uint64_t begin, uint64_t end) {
+void SessionHandles::ConfirmReservation(Fid fid, uint64_t reservation, uint64_t begin, uint64_t end) {
   Handle& handle = handles_.at(fid);
   if (std::exchange(handle.reservation, reservation) != reservation) handle.reserved_begin = begin;
   handle.reserved_end = end;
 }
 
-void HandleTable::EndReservation(Fid fid, uint64_t reservation) {
+void SessionHandles::EndReservation(Fid fid, uint64_t reservation) {
   const auto handle = handles_.find(fid);
   if (handle != handles_.end() && handle->second.reservation <= reservation) handle->second.reservation = 0;
   ended_reservations_[fid] = reservation;
   has_urgent_close_ = true;
 }
 
-void HandleTable::Query(Fid fid) {
+void SessionHandles::Query(Fid fid) {
   Handle& handle = handles_[fid];
   handle.is_queried = true;
   // An unknown handle may be that of a create whose response is on its way, and the close must not remove that one.
@@ -93,9 +93,9 @@ void HandleTable::Query(Fid fid) {
   has_urgent_close_ = true;
 }
 
-bool HandleTable::HasUrgentCloses() const { return has_urgent_close_ || closed_fids_.size() >= kCloseBatchSize; }
+bool SessionHandles::HasUrgentCloses() const { return has_urgent_close_ || closed_fids_.size() >= kCloseBatchSize; }
 
-void HandleTable::MoveClosesTo(pb::PollRequest& request) {
+void SessionHandles::MoveClosesTo(pb::PollRequest& request) {
   for (const Fid fid : std::exchange(queried_fids_, {})) {
     if (const auto handle = handles_.find(fid); handle != handles_.end())
       handle->second.ReportUses(fid, *request.add_remaining_uses());
@@ -118,7 +118,7 @@ void HandleTable::MoveClosesTo(pb::PollRequest& request) {
   if (closed_fids_.empty() && earlier_closes_.empty()) has_urgent_close_ = false;
 }
 
-void HandleTable::ListOpenHandles(pb::PollRequest& request) {
+void SessionHandles::ListOpenHandles(pb::PollRequest& request) {
   for (auto& [fid, handle] : handles_) {
     if (handle.reference_count == 0) {
       handle.is_registered = false;

@@ -15,7 +15,7 @@ namespace firn {
 // The files of one shard that the client has open, and the closes that the shard has yet to hear of. A close waits for
 // the next poll, and a reopen before that needs no new registration. That of a shared writer is reported at once,
 // because it may leave a sole writer.
-class HandleTable {
+class SessionHandles {
  public:
   // Keeps the handle from being reported as closed. Call it before a request that registers the handle is sent.
   void Acquire(Fid fid);
@@ -30,7 +30,9 @@ class HandleTable {
   // Counts a use of the acquired handle of `fid`, from before its request is sent. USE_NONE is always registered.
   void BeginUse(Fid fid, pb::HandleUse use) { ++handles_.at(fid).use_counts.at(use); }
   void EndUse(Fid fid, pb::HandleUse use) { --handles_.at(fid).use_counts.at(use); }
-  bool HasUse(Fid fid, pb::HandleUse use) const { return handles_.at(fid).use_counts.at(use) != 0; }
+  bool HasUse(Fid fid, pb::HandleUse use) const {
+    return handles_.contains(fid) && handles_.at(fid).use_counts.at(use) != 0;
+  }
   void ConfirmUse(Fid fid, pb::HandleUse use) { handles_.at(fid).registered_use_bits |= use; }
   bool IsUseRegistered(Fid fid, pb::HandleUse use) const { return (use & ~handles_.at(fid).registered_use_bits) == 0; }
 

@@ -1,5 +1,4 @@
-// The part of OpenFiles that serves file locks.
-#include "client/open_files.h"
+#include "client/lock_requests.h"
 
 #include "common/lock_flags.h"
 #include "common/transient_errors.h"
@@ -10,13 +9,11 @@ namespace {
 // The kernel reports the last close of a descriptor after close(2) has returned. So a lock that another mount has
 // already given up in its program's view may still be held for a moment.
 constexpr Duration kLateUnlockTimeout = 200ms;
-// From the reply to a handle's last read until the kernel's report of its close.
-constexpr Duration kReleaseDelay = 100ms;
 
 }  // namespace
 
-Task<Result<LockResult>> OpenFiles::ChangeLock(FileHandle handle, std::shared_ptr<File> file, const pb::FileLock& lock,
-                                               LockCanceller* canceller) {
+Task<Result<LockResult>> LockRequests::ChangeLock(FileHandle handle, std::shared_ptr<ClientFile> file,
+                                                  const pb::FileLock& lock, LockCanceller* canceller) {
   const std::shared_ptr<FileLocks::Change> change = file->locks.Set(handle, lock);
   if (canceller != nullptr) {
     *canceller = [this, file, change] {
@@ -32,7 +29,7 @@ Task<Result<LockResult>> OpenFiles::ChangeLock(FileHandle handle, std::shared_pt
 }
 
 // Waits until `lock` is free, or is held by an owner that has not closed the file.
-Task<Result<pb::TestLockResponse>> OpenFiles::WaitForLateUnlock(File& file, pb::FileLock lock) {
+Task<Result<pb::TestLockResponse>> LockRequests::WaitForLateUnlock(ClientFile& file, pb::FileLock lock) {
   const TimePoint deadline = GetNow() + kRequestTimeout;
   while (true) {
     Result<pb::TestLockResponse> test = co_await file.locks.Test(lock, kLateUnlockTimeout);
@@ -40,18 +37,18 @@ Task<Result<pb::TestLockResponse>> OpenFiles::WaitForLateUnlock(File& file, pb::
   }
 }
 
-Task<Result<LockResult>> OpenFiles::SetLock(FileHandle handle, pb::FileLock lock, bool will_wait,
-                                            LockCanceller* canceller) {
-  const auto state = FindHandle(handle);
+Task<Result<LockResult>> LockRequests::SetLock(FileHandle handle, pb::FileLock lock, bool will_wait,
+                                               LockCanceller* canceller) {
+  const auto state = FindHandle(handles_, handle);
   FIRN_CO_RETURN_IF_ERROR(state);
-  const std::shared_ptr<File>& file = (*state)->file;
+  const std::shared_ptr<ClientFile>& file = (*state)->GetFile();
   if (!will_wait && lock.type() != pb::LOCK_NONE) {
     // FileLocks would wait for the commit without a deadline. A request may wait that long only for the shard.
     while (!(co_await file->writer.Flush(GetNow() + kFileIoTimeout)).ok()) {
       if (context_.uploader.IsUploading(file->fid))
         co_return Status(pb::TIMED_OUT, "the writes that precede a non-blocking lock request are not stored yet");
     }
-    FIRN_CO_RETURN_IF_ERROR(FindHandle(handle));
+    FIRN_CO_RETURN_IF_ERROR(FindHandle(handles_, handle));
     AwaitUnmappedHandles(handle, *file);
   }
   const bool has_awaited_closes = file->locks.HasAwaitedCloses();
@@ -67,21 +64,21 @@ Task<Result<LockResult>> OpenFiles::SetLock(FileHandle handle, pb::FileLock lock
   co_return co_await ChangeLock(handle, file, lock, canceller);
 }
 
-Task<Status> OpenFiles::WaitForLock(FileHandle handle, pb::FileLock lock) {
-  const auto state = FindHandle(handle);
+Task<Status> LockRequests::WaitForLock(FileHandle handle, pb::FileLock lock) {
+  const auto state = FindHandle(handles_, handle);
   FIRN_CO_RETURN_IF_ERROR(state);
   while (true) {
-    const auto test = co_await (*state)->file->locks.Test(lock, kLongPollDuration);
+    const auto test = co_await (*state)->GetFile()->locks.Test(lock, kLongPollDuration);
     if (IsTransient(test.code())) continue;
     if (!test.ok() || !test->has_timed_out()) co_return test.status();
   }
 }
 
-Task<Result<pb::FileLock>> OpenFiles::TestLock(FileHandle handle, pb::FileLock lock) {
-  const auto state = FindHandle(handle);
+Task<Result<pb::FileLock>> LockRequests::TestLock(FileHandle handle, pb::FileLock lock) {
+  const auto state = FindHandle(handles_, handle);
   FIRN_CO_RETURN_IF_ERROR(state);
-  FileLocks& locks = (*state)->file->locks;
-  AwaitUnmappedHandles(handle, *(*state)->file);
+  FileLocks& locks = (*state)->GetFile()->locks;
+  AwaitUnmappedHandles(handle, *(*state)->GetFile());
   const bool has_awaited_closes = locks.HasAwaitedCloses();
   auto test = co_await locks.Test(lock, 0s);
   if (test.ok() && test->has_conflict() && has_awaited_closes) {
@@ -94,45 +91,41 @@ Task<Result<pb::FileLock>> OpenFiles::TestLock(FileHandle handle, pb::FileLock l
   const bool may_wait = test->conflict().pid() == kDescriptionLockFlag ||
                         (test->conflict().pid() == 0 && !locks.HasOwner(lock.owner(), /*is_flock=*/false));
   if (test->has_conflict() && (test->may_unlock_be_pending() || may_wait))
-    test = co_await WaitForLateUnlock(*(*state)->file, lock);
+    test = co_await WaitForLateUnlock(*(*state)->GetFile(), lock);
   FIRN_CO_RETURN_IF_ERROR(test);
   co_return test->conflict();
 }
 
-Task<> OpenFiles::UnlockProcess(FileHandle handle, uint64_t owner) {
-  const auto state = FindHandle(handle);
+Task<> LockRequests::UnlockProcess(FileHandle handle, uint64_t owner) {
+  const auto state = FindHandle(handles_, handle);
   if (!state.ok()) co_return;
-  const std::shared_ptr<File>& file = (*state)->file;
+  const std::shared_ptr<ClientFile>& file = (*state)->GetFile();
   file->locks.UnlockOwner(owner, /*is_flock=*/false);
   tasks_.Spawn(file->locks.SendChanges(file));
   co_await file->locks.WaitUntilSent(GetNow() + kRequestTimeout / 2);
 }
 
-void OpenFiles::RecordFlush(FileHandle handle) {
-  Handle& state = *handles_.at(handle);
-  if (!state.file->locks.HasHandle(handle)) return;
-  state.was_flushed = true;
-  const std::weak_ptr<void> reads = std::exchange(state.read_token, std::make_shared<bool>());
-  tasks_.Spawn(state.file->locks.AwaitClose(handle, reads, state.file));
+void LockRequests::RecordFlush(FileHandle handle) {
+  OpenHandle& state = *handles_.at(handle);
+  const std::shared_ptr<ClientFile>& file = state.GetFile();
+  if (file->locks.HasHandle(handle)) tasks_.Spawn(file->locks.AwaitClose(handle, state.RecordFlush(), file));
 }
 
 // munmap(2) sends no FLUSH.
-void OpenFiles::AwaitUnmappedHandles(FileHandle requester, const File& file) {
+void LockRequests::AwaitUnmappedHandles(FileHandle requester, const ClientFile& file) {
   for (const FileHandle handle : file.locks.ListHandles()) {
     const auto position = handles_.find(handle);
-    if (handle == requester || position == handles_.end() || !position->second->was_flushed) continue;
-    const Handle& state = *position->second;
-    if (state.read_token.use_count() > 1 || GetNow() < state.last_read_time + kReleaseDelay) RecordFlush(handle);
+    if (handle != requester && position != handles_.end() && position->second->MayBeUnmapped()) RecordFlush(handle);
   }
 }
 
-bool OpenFiles::IsOwnerOfOtherHandles(FileHandle handle, const pb::FileLock& lock) {
-  const absl::btree_set<FileHandle> handles = handles_.at(handle)->file->locks.ListHandles(lock);
+bool LockRequests::IsOwnerOfOtherHandles(FileHandle handle, const pb::FileLock& lock) {
+  const absl::btree_set<FileHandle> handles = handles_.at(handle)->GetFile()->locks.ListHandles(lock);
   return !handles.empty() && !handles.contains(handle);
 }
 
-Task<> OpenFiles::EndEarlierOwner(FileHandle handle, pb::FileLock lock, bool is_certain) {
-  const std::shared_ptr<File> file = handles_.at(handle)->file;
+Task<> LockRequests::EndEarlierOwner(FileHandle handle, pb::FileLock lock, bool is_certain) {
+  const std::shared_ptr<ClientFile> file = handles_.at(handle)->GetFile();
   if (!IsOwnerOfOtherHandles(handle, lock)) co_return;
   if (is_certain) {
     file->locks.UnlockOwner(lock.owner(), lock.is_flock());
@@ -143,12 +136,12 @@ Task<> OpenFiles::EndEarlierOwner(FileHandle handle, pb::FileLock lock, bool is_
   }
 }
 
-void OpenFiles::RecordMapping(FileHandle handle) { handles_.at(handle)->file->locks.RecordMapping(); }
+void LockRequests::RecordMapping(FileHandle handle) { handles_.at(handle)->GetFile()->locks.RecordMapping(); }
 
-bool OpenFiles::MayHoldLocks(FileHandle handle, std::optional<uint64_t> owner) {
+bool LockRequests::MayHoldLocks(FileHandle handle, std::optional<uint64_t> owner) {
   const auto state = handles_.find(handle);
   if (state == handles_.end()) return false;
-  const FileLocks& locks = state->second->file->locks;
+  const FileLocks& locks = state->second->GetFile()->locks;
   return owner ? locks.HasOwner(*owner, /*is_flock=*/false) : !locks.IsEmpty();
 }
 

@@ -9,9 +9,9 @@
 namespace firn {
 
 // Counts the uncommitted bytes of all files of a client.
-class WriteBuffer {
+class WriteBudget {
  public:
-  explicit WriteBuffer(uint64_t limit) : limit_(limit) {}
+  explicit WriteBudget(uint64_t limit) : limit_(limit) {}
 
   void Charge(ShardId shard, uint64_t byte_count) { used_.Add(shard, byte_count); }
   void Release(ShardId shard, uint64_t byte_count) { Subtract(used_, shard, byte_count); }
