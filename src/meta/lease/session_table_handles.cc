@@ -1,6 +1,8 @@
 // The part of SessionTable that queries handles, grants and recalls their write modes, and orders their writers.
 #include <algorithm>
 
+#include <spdlog/spdlog.h>
+
 #include "common/lease_terms.h"
 #include "meta/lease/session_table.h"
 #include "meta/state/lease_keys.h"
@@ -197,6 +199,11 @@ std::optional<TimePoint> SessionTable::RecallWriteMode(uint64_t session_id, Fid 
     const bool waits_as_change =
         cause == RecallCause::kChange || (cause == RecallCause::kAttributeRead && recall.rejects_reports);
     if (waits_as_change ? !recall.has_timed_out : recall.slow_duration < read_timeout) return recall.next_query_time;
+  }
+  if (keeps_content && !handles_.MayHaveStaleReaders(writer_id, fid)) {
+    spdlog::warn(
+        "a request for FID {:#x} goes on without the buffer of client {}: last contact {} ms ago, timeout {} ms", fid,
+        writer->GetClientName(), ToMilliseconds(now - writer->last_contact), ToMilliseconds(silence_timeout));
   }
   if (keeps_content || writer->is_probably_dead) handles_.RecordStaleReader(writer_id, fid);
   return std::nullopt;
