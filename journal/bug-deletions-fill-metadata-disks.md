@@ -15,7 +15,7 @@ it, removals wait and fail with `EAGAIN`, so that expiry and purges can still be
 during a shortage. An independent test showed that `firn undelete` then returned an older version of the file with exit
 status 0, so it was undone.
 
-**Cost.** The limit on removals is an open bug: a finite disk cannot both keep every record and accept every deletion, unless
+**Cost.** The limit on removals was a bug, which the last section ends: a finite disk cannot both keep every record and accept every deletion, unless
 a record is no larger than what it replaces.
 
 **Tests.** `test_full_disks.py`, and
@@ -42,8 +42,27 @@ have more are no majority. A node of an earlier version reports nothing, and cou
 
 **Cost.** Removals give `EAGAIN` earlier in that state, instead of when the followers' logs are full.
 
-**Test.** `test_full_disks.py::test_removals_wait_before_they_fill_the_disks_of_followers`
-
-**Still open.** In four runs with 480 MiB usable and a reserve of 375 MiB, no majority filled, but one disk did in two runs, and only one
+**What that left.** In four runs with 480 MiB usable and a reserve of 375 MiB, no majority filled, but one disk did in two runs, and only one
 removal completed. A node with less free space than one compaction needs, about 45 MiB there, postpones all of them, so its flushes fill
 it while its peers have 100 MiB free. It then needs added space. Returning the log's 80 MiB of segments might let it compact; that was not built.
+
+## Gap markers
+
+An `unlink` that fails is worse than one that cannot be undone: deleting is the remedy for a full disk. Writing no records had failed only because undelete could not tell that
+some were missing.
+
+| Option | Outcome |
+| --- | --- |
+| One marker for each shard | Not built. A record is on the shard of its inode, so only clocks order it against another shard's marker, and every undelete in the cluster would need `--fid` for `purge_delay` |
+| Skip the records of directories too | Not built. A tree's root is removed last, so its recorded files would have no path |
+| One marker for each directory and shard (chosen) | The log of the directory's shard orders it against that directory's records. Other directories are not affected |
+
+**Fix.** A logged flag makes the shard skip the records of files. The leader sets it when creates are refused, any voter is down to half of its reserve, and the shard has 10,000
+records; it clears it when creates are accepted again. The last link of a file whose other links have records keeps its record. The wait for space is deleted. The threshold rose from
+a quarter, and counts every voter, so that no node gets too low for a compaction; those two changes were not measured separately.
+
+**Result.** With 480 MiB usable and a reserve of 375 MiB, the removal of all files completed in four of four runs, and the fullest disk ended with 60, 112, 122 and 229 MiB free.
+
+**Cost.** Files that are deleted in that state cannot be undeleted, although their copies stay for `purge_delay`. A removal of millions of empty directories can still fill the reserve.
+
+**Tests.** `test_full_disks.py`: `test_removals_leave_a_gap_before_they_fill_the_disk_of_a_follower` and `test_unlink_works_after_undelete_records_have_used_up_the_reserve`.

@@ -10,7 +10,7 @@ All are from reading, unless the row says otherwise.
 | Effect | Where |
 | --- | --- |
 | `firn upgrade finalize` does not see a mount that has closed its sessions after a minute of idleness. If its program is too old, its calls then give `EAGAIN` until it is remounted | `rolling-upgrades.md` |
-| Observed: `firn fsck` failed for a minute after the removal of a node whose imported volume had been retired (once) | |
+| Observed: `firn fsck` failed for a minute after the removal of a node whose imported volume had been retired (once; four later attempts did not reproduce it) | |
 | Observed: `FIONREAD` missed another mount's truncation. | |
 | Observed: beside idle drives, a reader waited 14 s behind a large rebuild. One reader can preempt an archive until it gives way to nobody. Restarting all servers after a power cut took up to 62 s at a load average of 100 | |
 | In a cold start beside a dead mount, an `open` or a change of attributes by a cached name, and a change that was in flight, still fail after 10 s | `bug-cold-start-fails-waiting-calls.md` |
@@ -23,7 +23,6 @@ All are from reading, unless the row says otherwise.
 | Observed: a `rename` on a link with a delay of 100 ms times out while another mount keeps replacing its target | `bug-hidden-rename-over-replaced-directory.md` |
 | The expected failure of `XATTR_REPLACE` injects no stall, so it can hide a regression | |
 | An untraceable caller's `RWF_APPEND` is missed if a `stat` corrects the kernel's size just after the write has begun | |
-| Observed: deleting files on nearly full metadata disks left one of three with 0 bytes free (2 of 4 runs), and the removal stopped (3 of 4). Probably a node without space for one compaction postpones all | `bug-deletions-fill-metadata-disks.md` |
 | Tests that failed on an overloaded machine, without a known cause: `test_calls_on_names_end_behind_each_holder_in_an_outage` and `test_writes_that_let_a_waiter_pass_are_stored_once`, in which queued appends got `ETIMEDOUT` | |
 | A `chmod` behind five or more `fsync` calls that wait for another mount's buffer gives `EAGAIN`. A writer that is paused for 1.4 s beside such a call gets `ETIMEDOUT` at its close (observed) | |
 | A shard accepts the id of a removed chunk; only the client prevents such a commit. A file that is relinked constantly may never finish its project review | |

@@ -429,7 +429,7 @@ void HandleAddedName(ShardState& state, const pb::RecoveryName& name) {
   // A file from a header has no flags, unlike an undeleted one. Its copy shows that it did not have HSM_NO_ARCHIVE.
   const Finding finding = GetFinding(state, name.fid()).value_or(Finding());
   if (finding.has_required_restrictions() && !finding.is_undeleted())
-    inode->set_hsm_flags(inode->hsm_flags() | (name.hsm_flags() & pb::HSM_NO_RELEASE));
+    inode->set_hsm_flags(inode->hsm_flags() | (name.hsm_flags() & (pb::HSM_NO_RELEASE | pb::HSM_USER_NO_RELEASE)));
   state.PutInode(*inode);
 }
 
