@@ -2,10 +2,13 @@
 
 import contextlib
 import errno
+import fcntl
 import json
 import os
+import struct
 import subprocess
 import sys
+import termios
 import time
 
 import pytest
@@ -161,3 +164,16 @@ def test_read_during_size_change_shows_no_zeros_beyond_the_size(cluster, disk_fa
         # The truncation may zero what it removes.
         assert len(content) in (100, remote.stat().st_size)
         assert content[:50] == b"x" * 50
+
+
+@pytest.mark.parametrize("has_pages", [False, True])
+def test_kernel_size_follows_a_truncation_without_a_request(directories, has_pages):
+    """The kernel answers FIONREAD alone."""
+    remote, local = (directory / "file" for directory in directories)
+    remote.write_bytes(b"x" * 9000)
+    with local.open("rb", buffering=0) as reader:
+        for size in (5000, 100, 3000, 0):
+            if has_pages:
+                os.pread(reader.fileno(), 10, 0)
+            os.truncate(remote, size)
+            assert struct.unpack("i", fcntl.ioctl(reader, termios.FIONREAD, bytes(4))) == (size,)

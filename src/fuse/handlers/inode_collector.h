@@ -41,7 +41,7 @@ class InodeCollector {
   absl::flat_hash_set<Node> revoked_directories_;
   absl::flat_hash_map<EntryKey, Node> dropped_names_;  // Those that `call_` looks up.
   size_t next_sweep_count_ = kMinSweepCount;
-  OwnCall call_;
+  LoopbackCall call_;
   KernelCache::NameObserver observer_;
   TaskScope tasks_;
 };

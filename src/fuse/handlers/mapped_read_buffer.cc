@@ -12,8 +12,8 @@
 #include "fuse/callers/submissions.h"
 #include "fuse/callers/thread_memory.h"
 #include "fuse/callers/thread_status.h"
+#include "fuse/kernel/loopback_call.h"
 #include "fuse/kernel/mapping_registry.h"
-#include "fuse/kernel/own_call.h"
 #include "runtime/proc_files.h"
 #include "runtime/worker_pool.h"
 
@@ -117,7 +117,7 @@ Task<bool> StoreInMappedBuffer(pid_t thread, Fid source, uint64_t offset, std::s
     return true;
   };
   // A store after the reply would corrupt the caller's memory, so only the timeouts of the page fills bound this wait.
-  const OwnCall store_call;
+  const LoopbackCall store_call;
   static auto* const pool = new WorkerPool("firn-store", 256);  // A page fill may wait for a ResizeCall.
   co_return co_await store_call.Run(std::move(store), *pool) == 0;
 }

@@ -160,6 +160,9 @@ struct CachedFile {
   bool IsUpdating() const { return update_state != UpdateState::kIdle; }
   bool IsNotifying() const { return update_state == UpdateState::kNotifying; }
   uint64_t GetSizeBound() const { return std::max({max_size, unconfirmed_size, update_size}); }
+  bool HasAnnouncedTruncation() const {
+    return HasReader() && announced_version.data_version > size_version && announced_version.size < min_size;
+  }
   bool MayBeBelow(uint64_t size) const { return size > min_size || (size > 0 && may_have_lost_size); }
   // The kernel drops all pages if it applies a new mtime, also one of this mount's own writes.
   // It would write each dirty one separately while the caller waits.

@@ -24,7 +24,11 @@ Task<pb::PageState> ContentInvalidator::InvalidateContent(Fid fid, FileVersion v
   if (!files_.IsOpen(fid)) co_return pb::PageState();
   UpdatePageState(fid);
   FileVersion& announced = files_.GetOpenFile(fid).announced_version;
-  if (has_reader && version.data_version > announced.data_version) announced = version;
+  if (has_reader && version.data_version > announced.data_version) {
+    announced = version;
+    if (files_.GetOpenFile(fid).HasAnnouncedTruncation() && truncated_fids_.insert(fid).second)
+      tasks_.Spawn(LowerSize(fid));
+  }
   std::optional<Future<int>>& latest_drop = files_.GetOpenFile(fid).content_drop;
   if (std::exchange(files_.GetOpenFile(fid).has_new_pages, false))
     latest_drop = notifier_.StartPageInvalidation(fid, 0, 0);
@@ -55,6 +59,16 @@ Task<pb::PageState> ContentInvalidator::InvalidateContent(Fid fid, FileVersion v
   }
   if (raise.GetTaskCount() > 0) tasks_.Spawn(updater_.FollowVersion(fid, version, /*drops_stale_pages=*/false));
   co_return UpdatePageState(fid);
+}
+
+// A call that is already running may have read an older size.
+Task<> ContentInvalidator::LowerSize(Fid fid) {
+  for (int call_count = 0; call_count < 2; ++call_count) {
+    const Future<int> result = resizer_.StartResize(fid);
+    while (!result.IsReady()) co_await files_.GetNotifier().Wait();
+    if (!files_.IsOpen(fid) || !files_.GetOpenFile(fid).HasAnnouncedTruncation()) break;
+  }
+  truncated_fids_.erase(fid);
 }
 
 Task<pb::PageState> ContentInvalidator::WaitForContent(Fid fid) {
@@ -103,7 +117,8 @@ pb::PageState ContentInvalidator::UpdatePageState(Fid fid) {
   CachedFile& file = files_.GetOpenFile(fid);
   std::erase_if(file.range_drops, [](const RangeDrop& drop) { return drop.result.IsReady(); });
   const bool can_grow = !file.NeedsLockToGrow() || !file.has_failed_resize;
-  const bool is_outdated = !file.range_drops.empty() || (can_grow && file.IsSizeOutdated());
+  const bool is_outdated =
+      !file.range_drops.empty() || truncated_fids_.contains(fid) || (can_grow && file.IsSizeOutdated());
   if (!is_outdated) file.outdated_time.reset();
   state.set_has_pages(file.IsMappable() && file.content_drop && !file.content_drop->IsReady());
   // An update that is stuck delays only the first changes.

@@ -5,8 +5,8 @@
 #include <filesystem>
 #include <list>
 
+#include "fuse/kernel/loopback_call.h"
 #include "fuse/kernel/node_table.h"
-#include "fuse/kernel/own_call.h"
 #include "io/task.h"
 
 namespace firn {
@@ -35,7 +35,7 @@ class DentryMover {
   struct Move {
     Node node = 0;
     Fid fid = 0;
-    OwnCall call;
+    LoopbackCall call;
     std::optional<EntryKey> new_key;  // Under which the thread last got `node`.
     bool is_confirmed = false;
     bool is_refused = false;

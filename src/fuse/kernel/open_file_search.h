@@ -8,7 +8,7 @@
 namespace firn {
 
 // Searches /proc for a descriptor or a mapping of the file `fid` on the mount `device`, and opens that file with
-// O_PATH. This needs no path to the mount, and sends no request. Must run in an OwnCall. Any failure is ENOENT.
+// O_PATH. This needs no path to the mount, and sends no request. Must run in a LoopbackCall. Any failure is ENOENT.
 // The search begins at `first_thread`.
 UniqueDescriptor FindOpenFile(dev_t device, Fid fid, pid_t first_thread);
 

@@ -10,7 +10,7 @@
 
 #include "common/ids.h"
 #include "common/time.h"
-#include "fuse/kernel/own_call.h"
+#include "fuse/kernel/loopback_call.h"
 #include "runtime/local_file.h"
 
 namespace firn {
@@ -55,7 +55,7 @@ class ResizeCall : public std::enable_shared_from_this<ResizeCall> {
   const Fid fid_;
   const bool is_probe_;
   std::optional<dev_t> reached_device_;  // That of the mount point, if `path_` could not be opened.
-  OwnCall call_;
+  LoopbackCall call_;
   std::atomic<bool> has_thread_ = false;
   std::atomic<uint64_t> requested_sequence_ = 0;
   std::atomic<uint64_t> sampled_sequence_ = 0;

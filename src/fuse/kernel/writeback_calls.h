@@ -6,7 +6,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "common/ids.h"
-#include "fuse/kernel/own_call.h"
+#include "fuse/kernel/loopback_call.h"
 #include "io/task_scope.h"
 
 namespace firn {
@@ -32,7 +32,7 @@ class WritebackCalls {
   Task<> RunCall(Fid fid, uint64_t offset, bool keeps_leases);
 
   const std::filesystem::path mount_point_;
-  absl::flat_hash_map<Fid, OwnCall> calls_;
+  absl::flat_hash_map<Fid, LoopbackCall> calls_;
   TaskScope tasks_;
 };
 

@@ -13,12 +13,12 @@ namespace firn {
 class WorkerPool;
 
 // System calls that the mount makes on its own file system, for what FUSE has no notification.
-class OwnCall {
+class LoopbackCall {
  public:
   // Runs `call` on a new thread that has no descriptors and its own working directory. `call` returns whether it has
   // succeeded, and Run returns 0 or the errno. Waits for kernel locks, without a timeout.
   Task<int> Run(Function<bool()> call) const;
-  // The same for a `call` that may wait for another OwnCall, and so must not occupy a worker of their common pool.
+  // The same for a `call` that may wait for another LoopbackCall, and so must not occupy a worker of their common pool.
   Task<int> Run(Function<bool()> call, WorkerPool& pool) const;
 
   // Whether the request of `thread` belongs to this call.

@@ -1,4 +1,4 @@
-#include "fuse/kernel/own_call.h"
+#include "fuse/kernel/loopback_call.h"
 
 #include "runtime/kernel.h"
 #include "runtime/worker_pool.h"
@@ -7,16 +7,16 @@ namespace firn {
 namespace {
 
 // Not the shared pool: these calls wait for kernel locks whose holders need that pool for their replies.
-WorkerPool& GetOwnCallPool() {
-  static auto* const pool = new WorkerPool("firn-own-call", 256);
+WorkerPool& GetLoopbackCallPool() {
+  static auto* const pool = new WorkerPool("firn-loopback", 256);
   return *pool;
 }
 
 }  // namespace
 
-Task<int> OwnCall::Run(Function<bool()> call) const { return Run(std::move(call), GetOwnCallPool()); }
+Task<int> LoopbackCall::Run(Function<bool()> call) const { return Run(std::move(call), GetLoopbackCallPool()); }
 
-Task<int> OwnCall::Run(Function<bool()> call, WorkerPool& pool) const {
+Task<int> LoopbackCall::Run(Function<bool()> call, WorkerPool& pool) const {
   return pool.Run([call = std::move(call), thread = thread_]() mutable {
     return GetKernel().RunOnPrivateThread([&](pid_t private_thread) {
       *thread = private_thread;
