@@ -42,6 +42,7 @@ def pytest_configure(config):
 
 
 def pytest_runtest_logreport(report):
-    """Names a failed or timed-out test at once, because the summary is lost if the run is killed."""
+    """Names a failed test and its cause at once, because the summary is lost if the run is killed."""
     if report.failed and "PYTEST_XDIST_WORKER" not in os.environ:
-        print(f"\nFAILED ({report.when}) {report.nodeid}", flush=True)
+        cause = str(getattr(report.longrepr, "reprcrash", report.longrepr)).partition("\n")[0]
+        print(f"\nFAILED ({report.when}) {report.nodeid}\n  {cause[:300]}", flush=True)
