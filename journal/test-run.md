@@ -49,6 +49,22 @@ of 71 MB and 15 CPU seconds. Checking only changed files was rejected, because a
 
 **Three unit test programs are sharded** six ways, and lint runs beside them.
 
+## The first whole run
+
+Commit 9d786f11, on 32 cores at a load average of 100 to 800, of which much was other work. It failed, and it says little about an idle machine.
+
+| Stage | Wall time | Result |
+| --- | --- | --- |
+| Build, from a warm compiler cache | 67 s | |
+| Unit tests | 72 s | Two programs failed after unrelated changes |
+| Lint beside them | 542 s | Other compilers starved it. It failed because clang-tidy guessed the fuzzers' flags from the new plugin; they are now in the compilation database |
+| 2,085 system tests | 520 s | 6 failed. The tests took 11,700 s together, and 5,500 CPU seconds |
+
+A cold build, lint and the unit tests need about 10,100 CPU seconds, or 5.3 minutes. With 8 minutes of system tests and about 5 of load tests, an idle machine should need 18 to 19. That is an estimate.
+
+One failure came from the number of workers. A covered mount searches all processes for a descriptor, which took 2.5 s, and the read after the cover's removal joined that
+search. `test_calls_fail_if_the_mount_cannot_lower_the_size` failed in 30 of 30 runs beside the suite. It now waits for the end of each search, and passed 45 of 45.
+
 ## Rejected
 
 | Option | Why |
