@@ -18,7 +18,7 @@ from support.errors import get_errno
 from support.files import MIB, append_bytes
 from support.marks import requires_root
 from support.processes import throttle_process
-from support.waiting import call_within, start_call, wait_until
+from support.waiting import call_within, start_call
 from test_caller_inspection import run_mount
 
 STRESS_SECONDS = 5
@@ -130,19 +130,12 @@ def test_calls_fail_if_the_mount_cannot_lower_the_size(cluster):
     mount_point = cluster.scratch_directory / "mount"
     remote, local = cluster.mounts[0] / "file", mount_point / "file"
     remote.write_bytes(b"x" * 3000)
-
-    def count_failed_searches():
-        return mount_point.with_name("log").read_text().count("lowering the kernel's size")
-
     with run_mount(cluster, UNTRACING_LAUNCHER, mount_point), local.open("rb", buffering=0) as reader:
         subprocess.run(["mount", "-t", "tmpfs", "cover", mount_point], check=True)
         try:
             os.truncate(remote, 100)
             for call in (lambda: os.pread(reader.fileno(), 2000, 0), lambda: reader.seek(0, os.SEEK_END)):
-                earlier_count = count_failed_searches()
                 assert call_within(10, get_errno, call) in (errno.EIO, errno.ESTALE)
-                # The search of all processes for a descriptor can outlast the call, and the next call would join it.
-                wait_until(lambda count=earlier_count: count_failed_searches() > count, "the end of the search")
         finally:
             subprocess.run(["umount", mount_point], check=True)
         assert os.pread(reader.fileno(), 2000, 0) == b"x" * 100

@@ -8,7 +8,6 @@
 #include <fmt/format.h>
 
 #include "fuse/kernel/working_directories.h"
-
 #include "runtime/kernel.h"
 
 namespace firn {
@@ -30,12 +29,14 @@ UniqueDescriptor SearchLinks(const std::filesystem::path& directory, dev_t devic
 
 }  // namespace
 
-UniqueDescriptor FindOpenFile(dev_t device, Fid fid, pid_t first_thread) {
+UniqueDescriptor FindOpenFile(dev_t device, Fid fid, pid_t first_thread,
+                              absl::FunctionRef<UniqueDescriptor()> open_by_name) {
   const std::vector<pid_t> processes = GetKernel().ListProcesses();
   for (const std::vector<pid_t>& candidates : {std::vector<pid_t>{first_thread}, processes}) {
     for (const char* directory_name : {"fd", "map_files"}) {
       for (const pid_t process : candidates) {
         UniqueDescriptor file = SearchLinks(fmt::format("/proc/{}/{}", process, directory_name), device, fid);
+        if (!file.IsOpen()) file = open_by_name();
         if (file.IsOpen()) return file;
       }
     }

@@ -2,6 +2,8 @@
 
 #include <sys/types.h>
 
+#include <absl/functional/function_ref.h>
+
 #include "common/ids.h"
 #include "runtime/local_file.h"
 
@@ -9,7 +11,8 @@ namespace firn {
 
 // Searches /proc for a descriptor or a mapping of the file `fid` on the mount `device`, and opens that file with
 // O_PATH. This needs no path to the mount, and sends no request. Must run in a LoopbackCall. Any failure is ENOENT.
-// The search begins at `first_thread`.
-UniqueDescriptor FindOpenFile(dev_t device, Fid fid, pid_t first_thread);
+// The search begins at `first_thread`. It can take seconds, so it ends as soon as `open_by_name` succeeds.
+UniqueDescriptor FindOpenFile(dev_t device, Fid fid, pid_t first_thread,
+                              absl::FunctionRef<UniqueDescriptor()> open_by_name);
 
 }  // namespace firn
