@@ -22,4 +22,4 @@ The command keeps about 40 bytes for each directory.
 **Considered, not built.** A removal could keep the link count if `Inode.parents` lacks its directory. But the rollback returns that list to the directory of the revived name,
 so that removal would still delete the file. For files of earlier versions the list is also only a hint.
 
-**Tests.** `test_partial_rollback.py`, and `RollbackUnderRenamesTest` in the simulator.
+**Tests.** `test_partial_rollback.py`, and `RollbackUnderRenamesTest` in the simulator. Without `FinishTransactions`, its three cases with all shards rolled back fail.
