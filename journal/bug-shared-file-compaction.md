@@ -13,4 +13,6 @@
 **Fix.** A compactor's fetch of the layout takes a claim of 10 s, and others get `BUSY`. The holder copies only if no other client has changed the file since its own last change or its previous attempt.
 A job ends after three refusals without a change by its client, because each fetch recalls another writer's buffering.
 
+**Result.** The 32 mounts send 432 MB, which is three replicas and one compaction (one run).
+
 **Test.** `OnlyOneWriterCompactsASharedFile`.

@@ -38,7 +38,13 @@ and `test_close_succeeds_beside_frequent_stats` failed in 2 of 251 and 9 of 250 
 | Scale the timeout with the measured round trip, as TCP does | Chosen |
 
 Each poll echoes the time of the previous response. The timeout is 16 times the highest round trip that two consecutive polls have reached in the last 10 s, between 1 and 8 s. One late poll does not count, because a pause causes that too.
-**Cost:** a mount that is paused while its round trip exceeds 62 ms delays calls on its buffered files for longer than 1 s. A link that goes from idle to losing every poll for 1 s still counts as a pause.
+**Cost:** a mount that is paused while its round trip exceeds 62 ms delays calls on its buffered files for longer than 1 s.
+
+**What no timeout can fix.** If a link goes from idle to delaying an answer by 1 s, the shard has no sample yet, and sees the same as from a mount that was just cut off or slowed, for which it may wait only 1.1 s.
+That happened in 2 of 14 runs on a link that fell to 1 Mbit/s without added latency. The writer then gets its `ETIMEDOUT`, and the shard logs the request that went on.
+
+At 600 ms and 1 or 2 Mbit/s, `close` failed for another reason: TCP's retransmissions outlasted the 3 s that a data node gets, and the upload started again. A failed attempt that had been making progress did not count as progress,
+which is fixed. After that, 0 of 5 runs failed at 2 Mbit/s, and 2 of 5 at 1 Mbit/s.
 
 ## A mutation was sent in a session that had probably expired
 

@@ -54,8 +54,8 @@ Task<Result<ChunkId>> ChunkUploader::Upload(Fid fid, std::shared_ptr<const std::
   const absl::Cleanup remove_deadline = [this, deadline] { deadlines_.erase(deadline); };
   const Status status = co_await chunks_.WriteSharedChunk(id, data, *deadline);
   window_.RecordUpload(data->size(), GetNow() - start_time, window_start);
+  progress_time_ = status.ok() ? GetNow() : GetProgressTime();
   FIRN_CO_RETURN_IF_ERROR(status);
-  progress_time_ = GetNow();
   co_return id;
 }
 
