@@ -71,6 +71,15 @@ TEST_F(ExecutedFileTest, ProgramOfASilentClientIsProtectedUntilItsSessionEnds) {
   EXPECT_EQ(TryOpen(first_, kWriteAccess), pb::OK);
 }
 
+TEST_F(ExecutedFileTest, EarlyFailoverDoesNotRestartTheTimeoutOfASilentSession) {
+  StartProgram();
+  second_.process->Pause();
+  world_.RunFor(9s);
+  GetLeader(GetShard(fid_)).Pause();
+  world_.RunFor(25s);
+  EXPECT_EQ(TryOpen(first_, kWriteAccess), pb::OK);
+}
+
 TEST_F(ExecutedFileTest, SilentWriterDoesNotPreventAnExecution) {
   EXPECT_OK(Run(first_, first_->Close(creator_)));
   first_.process->Pause();
