@@ -1,5 +1,6 @@
 """Reads and writes of a file that has other users, beside truncating opens, partitions and outages."""
 
+import contextlib
 import errno
 import mmap
 import os
@@ -30,12 +31,16 @@ def open_unbuffered(path, mode="r+b"):
     return path.open(mode, buffering=0)
 
 
+@contextlib.contextmanager
 def cut_off_connections(cluster, process):
     """As partition.cut_off, but also drops the retransmissions of the sockets that `process` closes meanwhile."""
-    sockets = subprocess.check_output([*cluster.launcher, "ss", "-Htnp"], text=True).splitlines()
-    ports = [line.split()[3].rpartition(":")[2] for line in sockets if f"pid={process.pid}," in line]
-    rules = [f"meta skgid {partition.ISOLATED_GID} counter drop", f"tcp sport {{ {', '.join(ports)} }} drop"]
-    return partition.drop_packets(cluster, rules)
+    with contextlib.ExitStack() as stack:
+        with cluster.pause(process):  # The rules would miss a connection that is opened after the listing.
+            sockets = subprocess.check_output([*cluster.launcher, "ss", "-Htnp"], text=True).splitlines()
+            ports = [line.split()[3].rpartition(":")[2] for line in sockets if f"pid={process.pid}," in line]
+            rules = [f"meta skgid {partition.ISOLATED_GID} counter drop", f"tcp sport {{ {', '.join(ports)} }} drop"]
+            stack.enter_context(partition.drop_packets(cluster, rules))
+        yield
 
 
 @requires_root
