@@ -21,6 +21,9 @@ holder. The holders get a message that nothing waits for, and the lease table ke
 A client with a lease opens without a request unless the atime is outdated. Reads through an earlier descriptor check the cached attributes and send the
 request in the background, at most once a second for an unchanged atime, because an mtime in the future makes every atime outdated.
 
+That limit was per client and per open file, so it did not hold for opens: 400 of them on two mounts made 383 log entries in 0.4 s, each
+with a message to every mount that cached the file. The rule itself now counts an atime under a future mtime as current for one second.
+
 **Cost.** One log entry for each file that is read, once a day and once after each change. `stat`, `create`, `rename` and `unlink` send nothing more; a
 lookup tests whether one map is empty. An open without a read counts as a use, which errs on the side of keeping a file. Directories have no atime
 updates: each listing of a busy directory would cost an entry.

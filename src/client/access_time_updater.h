@@ -28,7 +28,7 @@ class AccessTimeUpdater {
   FileContext& context_;
   TaskScope& tasks_;
   ClientFile& file_;
-  // While the mtime is in the future, every atime is outdated. This one is not updated again before next_update_time_.
+  // By this host's clock an atime can be outdated that the shard keeps. This one is not sent before next_update_time_.
   WallTime recorded_atime_ = 0;
   TimePoint next_update_time_;
 };

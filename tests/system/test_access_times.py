@@ -111,3 +111,16 @@ def test_atime_is_durable_and_waits_for_no_paused_mount(cluster):
     (cluster.mounts[0] / "later").touch()
     cluster.restart_all()
     assert path.stat().st_atime_ns == atime_ns > OLD_TIME * 10**9
+
+
+@pytest.mark.cluster_options(shards=1)
+def test_reads_of_a_file_with_a_future_mtime_cost_one_update_a_second(cluster):
+    path = create_old_file(cluster.mounts[0] / "file")
+    os.utime(path, (OLD_TIME, time.time() + 3600))
+    access_times = set()
+    start_time = time.time()
+    for reader_path in [path, get_other_path(cluster, path)] * 200:
+        reader_path.read_bytes()
+        access_times.add(reader_path.stat().st_atime)
+    assert min(access_times) >= start_time
+    assert len(access_times) <= time.time() - start_time + 2
