@@ -38,13 +38,16 @@ program, or a cluster, that is too old. It is unset up to level 1's version, so 
 
 | Option | Result |
 | --- | --- |
-| Mounts send heartbeats to the map's leader | Rejected. An idle mount now sends nothing and holds no connection, which is what lets thousands of them exist. |
+| Mounts send heartbeats to the map's leader | Rejected. It would be a second poll from each of thousands of mounts, all to one node. |
 | The servers list their connections | Rejected. A hello has no name to show to the operator, and a paused mount loses its connections but still holds locks. |
 | `OpenSession` carries the level, and the shard stores it | Chosen. It adds no request, and survives a failover. |
 
-The cost is that a mount which has closed its sessions after a minute of idleness is not seen, and is refused afterwards.
-A durable list of mounts would see it, but also each host that has crashed and never returned, so `finalize` would need an
-override for them. That is the next step if operators meet this.
+The first version recorded as its cost that a mount closes its sessions after a minute of idleness. That was a wrong guess
+from the client's default, which the mount overrides. The mount that `finalize` did miss was one that nobody had used yet,
+since sessions were opened on demand. A mount now opens that of the first shard at its start, which costs it one long poll.
+
+A mount that is cut off until its sessions expire stays unknown. No server can tell it from a host that has crashed and will
+never return, so waiting for it would make `finalize` need an override.
 
 ## The second executable
 

@@ -10,7 +10,6 @@ All are from reading, unless the row says otherwise.
 | Effect | Where |
 | --- | --- |
 | Observed once on an overloaded machine: `RENAME_NOREPLACE` gave `EEXIST` for a target that another mount had created after it had removed the source. Probably the caller got no CPU for 10 ms between its two lookups | `kMaxLookupGap` |
-| `firn upgrade finalize` does not see a mount that has closed its sessions after a minute of idleness. If its program is too old, its calls then give `EAGAIN` until it is remounted | `rolling-upgrades.md` |
 | Observed: `firn fsck` failed for a minute after the removal of a node whose imported volume had been retired (once; four later attempts did not reproduce it) | |
 | Observed: beside idle drives, a reader waited 14 s behind a large rebuild. One reader can preempt an archive until it gives way to nobody. Restarting all servers after a power cut took up to 62 s at a load average of 100 | |
 | In a cold start beside a dead mount, an `open` or a change of attributes by a cached name, and a change that was in flight, still fail after 10 s | `bug-cold-start-fails-waiting-calls.md` |

@@ -59,7 +59,7 @@ Status SessionPool::CheckLocksAreHeld(Fid fid) {
 }
 
 void SessionPool::StartSessions() {
-  for (ShardId shard = kFirstShard; context_.router.HasShard(shard); ++shard) GetShardSession(shard).Start();
+  for (ShardId shard = kFirstShard; context_.router.HasShard(shard); ++shard) StartSession(shard);
 }
 
 Task<> SessionPool::CloseSessions() {

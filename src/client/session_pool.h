@@ -44,6 +44,7 @@ class SessionPool {
   void SetQueryCallback(Function<void(Fid)> callback) { context_.report_query = std::move(callback); }
   // See Client::SetTruncationCallback.
   void SetTruncationCallback(Function<void(Fid)> callback) { context_.report_truncation = std::move(callback); }
+  void StartSession(ShardId shard) { GetShardSession(shard).Start(); }
   void StartSessions();
   Task<> CloseSessions();
 

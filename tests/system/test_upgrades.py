@@ -118,6 +118,25 @@ def test_finalization_waits_for_each_node_and_connected_mount(cluster):
 
 
 @pytest.mark.cluster_options(**SMALL_CLUSTER)
+def test_finalization_sees_a_mount_that_was_never_used(cluster):
+    config = ("--config", cluster.directory / "firn.toml")
+
+    def list_clients():
+        return json.loads(cluster.run_firn("upgrade", "status", "--json", *config).stdout)["clients"]
+
+    restart_nodes(cluster, NEW, list_nodes(cluster))
+    stop_mount(cluster, cluster.get_process("mount-0"))
+    wait_until(lambda: not list_clients(), "the end of the earlier sessions")
+    # `cluster start` would use the mount.
+    run_mount = (cluster.binary_directory / OLD, "mount", *config, cluster.mounts[0])
+    mount = cluster.spawn(*run_mount)
+    wait_until(list_clients, "the session of the mount", timeout=20)
+    assert_fails(cluster.run_firn("upgrade", "finalize", *config, check=False), 1, str(cluster.mounts[0]))
+    mount.terminate()
+    assert mount.wait(30) == 0
+
+
+@pytest.mark.cluster_options(**SMALL_CLUSTER)
 def test_older_program_is_refused_after_finalization_and_changes_nothing(cluster):
     content = write_file(cluster.mounts[0] / "file", MIB)
     old_directory = cluster.take_snapshot(cluster.get_process("meta-1"))
