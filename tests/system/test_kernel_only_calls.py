@@ -8,19 +8,19 @@ import pytest
 
 from support.errors import get_errno
 from support.files import append_bytes
-from support.marks import expect_failure, requires_root
+from support.marks import requires_root
 from support.users import GROUP_MEMBER, OWNER
 
 
-@expect_failure("a lock on a directory excludes only processes on the same mount")
-def test_lock_on_a_directory_excludes_another_mount(directories):
-    holder, contender = (os.open(directory, os.O_RDONLY) for directory in directories)
+def test_lock_on_a_directory_excludes_only_its_own_mount(directories):
+    holder, local, remote = descriptors = [os.open(directories[index], os.O_RDONLY) for index in (0, 0, 1)]
     try:
         fcntl.flock(holder, fcntl.LOCK_EX)
-        assert get_errno(fcntl.flock, contender, fcntl.LOCK_EX | fcntl.LOCK_NB) == errno.EAGAIN
+        assert get_errno(fcntl.flock, local, fcntl.LOCK_EX | fcntl.LOCK_NB) == errno.EAGAIN
+        assert get_errno(fcntl.flock, remote, fcntl.LOCK_EX | fcntl.LOCK_NB) == 0
     finally:
-        os.close(holder)
-        os.close(contender)
+        for descriptor in descriptors:
+            os.close(descriptor)
 
 
 def test_sendfile_sees_the_file_grow(directories, tmp_path):

@@ -313,3 +313,10 @@ def test_open_directory_has_no_links_after_its_removal(directories, operation, m
     after = os.fstat(descriptor)
     os.close(descriptor)
     assert (after.st_nlink, after.st_ino, after.st_mode) == (0, before.st_ino, before.st_mode)
+
+
+@pytest.mark.parametrize(("sign", "year"), [(1, 2262), (-1, 1677)])
+def test_time_outside_the_range_is_clamped(directories, sign, year):
+    (directories[0] / "file").touch()
+    os.utime(directories[0] / "file", (sign * 2**40, sign * 2**40))
+    assert time.gmtime((directories[1] / "file").stat().st_mtime).tm_year == year

@@ -304,7 +304,7 @@ def test_calls_do_not_queue_behind_the_timeouts_of_cached_directories(directorie
         list(executor.map(make_calls, directories[:2] * 32, range(64)))
 
 
-def test_calls_on_a_path_report_a_removed_inode_as_absent(directories):
+def test_calls_on_a_path_treat_a_removed_inode_as_a_local_disk_does(directories):
     """The paths below /proc lead to the same inode in the kernel's repeat of the call."""
     first, second = directories[:2]
     (first / "directory").mkdir()
@@ -312,8 +312,7 @@ def test_calls_on_a_path_report_a_removed_inode_as_absent(directories):
     directory, file, parent = (os.open(first / name, os.O_PATH) for name in ("directory", "file", "."))
     (second / "directory").rmdir()
     (second / "file").unlink()
-    with raises_errno(errno.ENOENT):
-        os.listdir(f"/proc/self/fd/{directory}")
+    assert os.listdir(f"/proc/self/fd/{directory}") == []
     with raises_errno(errno.ENOENT):
         os.link(f"/proc/self/fd/{file}", "link", dst_dir_fd=parent, follow_symlinks=True)
     for descriptor in (directory, file, parent):

@@ -6,7 +6,6 @@ import time
 import pytest
 
 from support.errors import get_errno
-from support.marks import expect_failure
 from support.rename import rename_noreplace
 from support.waiting import start_call
 
@@ -14,7 +13,6 @@ LEASE_SECONDS = 3
 
 
 @pytest.mark.cluster_options(shards=1, meta_nodes=1, data_nodes=1, movers=1)
-@expect_failure("RENAME_NOREPLACE of a directory onto its own entry gives EINVAL if a lease expires", strict=False)
 def test_noreplace_onto_an_entry_of_the_source_gives_eexist(cluster):
     """The pause makes the lease on the source's name expire during the lookup of the target."""
     local, remote = (mount / "source" for mount in cluster.mounts)

@@ -13,6 +13,7 @@ from support.marks import requires_root
 from support.waiting import map_in_parallel, start_call
 
 RACE_DURATION = 2
+STALL_DURATION = 0.6  # Exceeds CallRecord::kInodeRetryDuration.
 
 pytestmark = [requires_root, pytest.mark.xdist_group("replaced_names")]
 
@@ -38,9 +39,7 @@ CALLS_ON_AN_XATTR = {
 }
 
 
-@pytest.mark.parametrize("has_xattr", [False, True], ids=["plain", "with_xattr"])
-@pytest.mark.parametrize("kind", CREATORS)
-def test_calls_succeed_on_a_name_that_keeps_being_replaced(directories, kind, has_xattr):
+def count_errors_during_replacements(directories, kind, has_xattr, duration):
     remote_directory, local_directory = directories[:2]
     calls = CALLS | (CALLS_ON_AN_XATTR if has_xattr else {})
 
@@ -50,7 +49,7 @@ def test_calls_succeed_on_a_name_that_keeps_being_replaced(directories, kind, ha
             CALLS["setxattr"](path)
 
     create_inode(remote_directory / "name")
-    deadline = time.monotonic() + RACE_DURATION
+    deadline = time.monotonic() + duration
 
     def replace_inode(new_name):
         while time.monotonic() < deadline:
@@ -68,10 +67,27 @@ def test_calls_succeed_on_a_name_that_keeps_being_replaced(directories, kind, ha
     counts = sum(map_in_parallel(count_errors, calls), collections.Counter())
     for replacer in replacers:
         replacer.result()
-    stale_count = counts.pop(("replacexattr", "ESTALE"), 0) if kind != "file" else 0
-    assert not counts
-    if stale_count:
-        pytest.xfail("setxattr with XATTR_REPLACE gives ESTALE if the metadata nodes stall for over 0.5 s")
+    return counts
+
+
+@pytest.mark.parametrize("has_xattr", [False, True], ids=["plain", "with_xattr"])
+@pytest.mark.parametrize("kind", CREATORS)
+def test_calls_succeed_on_a_name_that_keeps_being_replaced(directories, kind, has_xattr):
+    assert not count_errors_during_replacements(directories, kind, has_xattr, RACE_DURATION)
+
+
+@pytest.mark.cluster_options(shards=1, meta_nodes=1, data_nodes=1, movers=1)
+@pytest.mark.parametrize("paused_process", ["meta-0", "mount-1"])
+@pytest.mark.parametrize("kind", ["file", "directory"])
+def test_calls_on_a_replaced_name_succeed_during_stalls(cluster, kind, paused_process):
+    """A stall delays the kernel's one retry, or the holder of the inode lock for which that waits."""
+    process = cluster.get_process(paused_process)
+    counts = start_call(count_errors_during_replacements, cluster.mounts, kind, True, 4 * RACE_DURATION)
+    while not counts.done():
+        time.sleep(0.1)
+        with cluster.pause(process):
+            time.sleep(STALL_DURATION)
+    assert not counts.result()
 
 
 def test_retry_sets_an_extended_attribute_of_a_removed_directory(directories):

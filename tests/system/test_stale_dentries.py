@@ -2,21 +2,26 @@
 
 import contextlib
 import ctypes
+import errno
 import os
 import signal
 import subprocess
+import threading
 import time
 
 import pytest
 
+from support.errors import get_errno
 from support.evaluator import start_evaluator
 from support.marks import KERNEL_VERSION, requires_root
 from support.metrics import find_free_address, scrape_metrics
-from support.waiting import map_in_parallel, start_call, wait_until
+from support.rename import rename_noreplace
+from support.waiting import map_in_parallel, start_blocking_call, start_call, wait_until
 
 LIBC = ctypes.CDLL(None)
 AT_FDCWD = -100
 KERNEL_TIMEOUT = 1
+LEASE_DURATION = 3
 BUSY_PROCESS_COUNT = 10
 DIRECTORY_COUNT = 1500
 MAX_BYTES_PER_DIRECTORY = 400
@@ -147,3 +152,50 @@ def test_working_directory_follows_a_move_after_a_starved_chdir(cluster):
         assert change.result(30) == "None"
         os.rename(first / "old", first / "new")
         wait_until(lambda: evaluate_expression("os.getcwd()") == str(second / "new"), "the new path", timeout=10)
+
+
+@requires_root
+def test_starved_rename_noreplace_reports_no_target_that_appeared_after_the_source_had_gone(cluster):
+    """The caller gets no CPU between the lookups of the source and of the target."""
+    first, second = cluster.mounts
+    mount = cluster.get_process("mount-1")
+    (first / "source").touch()
+    thread_ids, is_starvation_over = [], threading.Event()
+
+    def claim_source():
+        thread_ids.append(threading.get_native_id())
+        error_number = get_errno(rename_noreplace, second / "source", second / "target")
+        is_starvation_over.wait(30)  # starve_process needs the thread until its end.
+        return error_number
+
+    second.stat()
+    with cluster.pause(mount):
+        claim = start_blocking_call(claim_source)
+        with starve_process(thread_ids[0]):
+            os.kill(mount.pid, signal.SIGCONT)
+            time.sleep(0.05)
+            unlink_errno = get_errno(os.unlink, first / "source")
+            (first / "target").touch()
+    is_starvation_over.set()
+    assert {claim.result(30), unlink_errno} == {0, errno.ENOENT}
+
+
+def test_getcwd_fails_in_a_directory_that_was_removed_without_a_revocation(cluster):
+    """The leases of the paused mount expire, so the removal need not tell it."""
+    first, second = cluster.mounts
+    (first / "work").mkdir()
+    with subprocess.Popen(["cat"], cwd=second / "work", stdin=subprocess.PIPE) as process:
+        with cluster.pause(cluster.get_process("mount-1")):
+            time.sleep(LEASE_DURATION + 0.5)
+            (first / "work").rmdir()
+            (first / "work").mkdir()
+        wait_until(lambda: os.readlink(f"/proc/{process.pid}/cwd").endswith(" (deleted)"), "the unhashed dentry", 10)
+
+
+@pytest.mark.parametrize("mount_index", [0, 1], ids=["same_mount", "other_mount"])
+def test_programs_work_in_a_removed_working_directory(directories, mount_index):
+    (directories[0] / "work").mkdir()
+    (directories[0] / "file").touch()
+    script = 'rmdir "$1"; ls -a; du -s . >/dev/null; find "$2" -type f -printf %f'
+    command = ["sh", "-ec", script, "sh", directories[mount_index] / "work", directories[0]]
+    assert subprocess.check_output(command, cwd=directories[0] / "work") == b"file"

@@ -18,6 +18,9 @@ class InodeCollector {
   InodeCollector(Client& client, const NodeTable& nodes, KernelCache& kernel_cache, PageCache& page_cache,
                  const PermissionRefresher& refresher, std::filesystem::path mount_point);
 
+  // For a removed directory. Its name is not revoked if it had no lease.
+  void RecordRemoval(Node node) { revoked_directories_.insert(node); }
+
   bool IsOwnThread(pid_t thread) const { return call_.IsThread(thread); }
   // The errno for a lookup of `key` by that thread. Unset for a directory on the way.
   std::optional<int> FindLookupError(const EntryKey& key) const;

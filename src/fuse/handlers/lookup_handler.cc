@@ -99,6 +99,7 @@ Task<> LookupHandler::LookupForRefresher(Request& request, EntryKey key, Node no
 Task<Result<InodeInfo>> LookupHandler::LookupAndPin(Request& request, Fid parent, std::string_view name) {
   const Caller& caller = request.GetCaller();
   const TimePoint deadline = GetNow() + caller.timeout;
+  request.GetCall().SetFinalRequestExpected((co_await ReadSystemCall(request.GetThread())).EndsWithInodeRequest());
   do {
     Result<InodeInfo> inode = co_await client_.LookupForTraversal(caller, parent, name);
     if (inode.ok() && !S_ISREG(inode->attributes.mode()) && request.GetCall().MayBeInXattrRetry()) {
@@ -128,12 +129,13 @@ Task<Result<InodeInfo>> LookupHandler::LookupAndPin(Request& request, Fid parent
   co_return Status(pb::UNAVAILABLE, "the file keeps being replaced");
 }
 
-// A permission check between the lookup and the open can wait for the shard.
+// Between the lookup and the open, the thread can wait for the shard, for the inode's lock or for a CPU.
 Task<> LookupHandler::CloseAfterRetry(FileHandle handle, std::shared_ptr<const CallRecord> call) {
-  const TimePoint deadline = GetNow() + kRequestTimeout;
+  const TimePoint deadline = GetNow() + CallRecord::kMaxCallDuration;
   do {
     co_await Sleep(CallRecord::kInodeRetryDuration);
-  } while (call->running_request_count > 0 && call->MayBeInInodeRetry() && GetNow() < deadline);
+  } while ((call->running_request_count > 0 || call->IsFinalRequestExpected()) && call->MayBeInInodeRetry() &&
+           GetNow() < deadline);
   std::ignore = co_await client_.Close(handle);
 }
 

@@ -139,7 +139,7 @@ Task<> OpenHandlers::Create(fuse_req_t handle, EntryKey key, mode_t mode, fuse_f
   request.HoldLocks({parent}, LockMode::kExclusive);
   appends_.RecordOpener(request, info.flags);
   Result<OpenedFile> file = co_await CreateOrOpen(request.GetCaller(), parent, key.second, mode, info.flags);
-  if (!file.ok()) co_return request.Reply(file.status());
+  if (!file.ok()) co_return request.ReplyToInodeRequest(file.status());
   // This request holds the directory's lock. The kernel's retry sends an OPEN, which may wait.
   if (file->attributes.is_released() && (info.flags & O_ACCMODE) != O_WRONLY && co_await RestoresAtOpen(request)) {
     std::ignore = co_await client_.Close(file->handle);
@@ -159,6 +159,7 @@ Task<> OpenHandlers::Open(fuse_req_t handle, Fid fid, fuse_file_info info) {
     fuse_reply_open(request.TakeHandle(), &info);
     co_return;
   }
+  request.GetCall().ExcludeSource(fid);
   appends_.RecordOpener(request, info.flags);
   Result<OpenedFile> file = co_await OpenExisting(request.GetCaller(), fid, info.flags);
   if (!file.ok()) co_return request.ReplyToInodeRequest(file.status());

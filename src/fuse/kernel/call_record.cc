@@ -3,6 +3,9 @@
 namespace firn {
 
 Duration CallRecord::RecordRequest(TimePoint now) {
+  is_final_request_expected_ = IsFinalRequestExpected();
+  if ((std::exchange(is_first_request_expected_, false) || is_final_request_expected_) && now < inode_retry_deadline_)
+    inode_retry_end_ = now + kInodeRetryDuration;
   const TimePoint previous_time = std::exchange(request_time_, now);
   return request_count_++ == 0 ? Duration::max() : now - previous_time;
 }
@@ -10,6 +13,12 @@ Duration CallRecord::RecordRequest(TimePoint now) {
 void CallRecord::RecordLookup(LookupResult lookup) {
   if (last_lookup_.key != lookup.key) std::swap(last_lookup_, lookup_of_previous_name_);
   last_lookup_ = std::move(lookup);
+}
+
+void CallRecord::ExcludeSource(Fid fid) {
+  for (LookupResult* lookup : {&last_lookup_, &lookup_of_previous_name_}) {
+    if (lookup->fid == fid) lookup->may_be_source = false;
+  }
 }
 
 const CallRecord::LookupResult* CallRecord::FindLookup(const EntryKey& key) const {
@@ -61,6 +70,8 @@ CallRecord::Attempt CallRecord::EndRetry(const Change& change) {
 void CallRecord::BeginInodeRetry() {
   EndXattrRetry();
   inode_retry_end_ = GetNow() + kInodeRetryDuration;
+  inode_retry_deadline_ = GetNow() + kMaxCallDuration;
+  is_first_request_expected_ = true;
 }
 
 }  // namespace firn

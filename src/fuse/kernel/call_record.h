@@ -27,7 +27,7 @@ class CallRecord : public std::enable_shared_from_this<CallRecord> {
     Fid fid = 0;                   // Also 0 for a placeholder.
     uint32_t file_link_count = 0;  // 0 for a directory or a placeholder.
     bool is_directory = false;
-    TimePoint leased_time;  // When the name was found under a lease, if it was.
+    bool may_be_source = false;  // Of a running rename.
   };
 
   // The names of an unlink, rmdir or rename.
@@ -47,6 +47,7 @@ class CallRecord : public std::enable_shared_from_this<CallRecord> {
 
   // Less than the time for which a release waits for a close.
   static constexpr Duration kInodeRetryDuration = 500ms;
+  static constexpr Duration kMaxCallDuration = 30s;
 
   explicit CallRecord(pid_t thread) : thread_(thread) {}
 
@@ -61,6 +62,8 @@ class CallRecord : public std::enable_shared_from_this<CallRecord> {
 
   void RecordLookup(LookupResult lookup);
   void ClearLookups() { last_lookup_ = lookup_of_previous_name_ = {}; }
+  // For evidence that no running rename has looked up `fid` as its source.
+  void ExcludeSource(Fid fid);
   const LookupResult* FindLookup(const EntryKey& key) const;
   // The last lookup of a name other than `key`.
   const LookupResult& GetLookupBefore(const EntryKey& key) const {
@@ -96,8 +99,13 @@ class CallRecord : public std::enable_shared_from_this<CallRecord> {
 
   // ---- The retry of a call whose inode another mount has removed after the lookup.
 
+  // The retry begins with the thread's next request, however long that waits for a lock or a CPU. It lasts until an
+  // expected final request, and otherwise for kInodeRetryDuration.
   void BeginInodeRetry();
-  void EndInodeRetry() { inode_retry_end_ = {}; }
+  void EndInodeRetry() { inode_retry_end_ = inode_retry_deadline_ = {}; }
+  // For a lookup of the retry. `is_expected` means that a request that is no part of a path walk will end the call.
+  void SetFinalRequestExpected(bool is_expected) { is_final_request_expected_ = is_expected; }
+  bool IsFinalRequestExpected() const { return is_final_request_expected_ && is_in_path_walk; }
   bool MayBeInInodeRetry() const { return request_time_ < inode_retry_end_; }
   // For the end of a request that arrived at `start_time`. The time that a retry waits for the mount does not count,
   // because on a slow link one lookup outlasts kInodeRetryDuration.
@@ -110,7 +118,10 @@ class CallRecord : public std::enable_shared_from_this<CallRecord> {
   // lookup reads them, and the call takes effect at that time if the inode is then removed.
 
   void BeginXattrRetry() { retry_xattrs_ = std::make_unique<XattrSnapshot>(); }
-  void EndXattrRetry() { retry_xattrs_.reset(); }
+  void EndXattrRetry() {
+    retry_xattrs_.reset();
+    is_final_request_expected_ = false;
+  }
   bool MayBeInXattrRetry() const { return retry_xattrs_ != nullptr; }
   void RecordXattrs(const XattrSnapshot& xattrs) {
     if (retry_xattrs_) *retry_xattrs_ = xattrs;
@@ -145,6 +156,9 @@ class CallRecord : public std::enable_shared_from_this<CallRecord> {
   LookupResult lookup_of_previous_name_;
   std::optional<Change> retried_change_;
   TimePoint inode_retry_end_;
+  TimePoint inode_retry_deadline_;
+  bool is_first_request_expected_ = false;
+  bool is_final_request_expected_ = false;
   std::unique_ptr<XattrSnapshot> retry_xattrs_;
 };
 

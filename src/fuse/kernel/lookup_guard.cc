@@ -11,9 +11,6 @@ namespace {
 
 constexpr Duration kEmptinessCheckTimeout = 1s;
 
-// Between the two lookups of a rename. A longer gap makes a difference only between two errors: ENOENT and EEXIST.
-constexpr Duration kMaxLookupGap = 10ms;
-
 // If the caller may not be renaming, the placeholder must not be usable. The kernel opens other types by itself.
 bool CanRefuseOpen(const pb::Attributes& attributes) {
   return S_ISREG(attributes.mode()) || S_ISLNK(attributes.mode());
@@ -55,6 +52,8 @@ Task<LookupGuard::Reply> LookupGuard::ChooseReply(CallRecord& call, EntryKey key
   const bool has_lost_source = MayHaveLostSource(call, key, fid);
   const SystemCall system_call =
       is_removed_name || has_lost_source ? co_await ReadSystemCall(call.GetThread()) : SystemCall();
+  if (has_lost_source && !system_call.IsRename() && !system_call.IsUnknown())
+    call.ExcludeSource(call.GetLookupBefore(key).fid);
   const bool is_directory = S_ISDIR(attributes->mode());
   const auto has_other_type = [&](const CallRecord::LookupResult& source) {
     return source.fid != fid && source.is_directory != is_directory;
@@ -75,7 +74,7 @@ Task<LookupGuard::Reply> LookupGuard::ChooseReply(CallRecord& call, EntryKey key
 
 bool LookupGuard::MayHaveLostSource(const CallRecord& call, const EntryKey& key, Fid fid) {
   const CallRecord::LookupResult& previous = call.GetLookupBefore(key);
-  const bool is_relevant = previous.fid == fid || call.GetRequestTime() < previous.leased_time + kMaxLookupGap;
+  const bool is_relevant = previous.fid == fid || previous.may_be_source;
   return is_relevant && !IsCurrentName(previous.key, previous.fid);
 }
 
@@ -102,7 +101,7 @@ Task<> LookupGuard::RecordCachedSource(CallRecord& call, const EntryKey& key, Fi
     const CallRecord::LookupResult& previous = call.GetLookupBefore(key);
     if (names->source.MayBe(previous.key) && IsCurrentName(previous.key, previous.fid)) break;
     co_return call.RecordLookup(
-        {.key = entry.key, .fid = entry.fid, .is_directory = entry.is_directory, .leased_time = call.GetRequestTime()});
+        {.key = entry.key, .fid = entry.fid, .is_directory = entry.is_directory, .may_be_source = true});
   }
 }
 
@@ -120,7 +119,10 @@ Task<LookupGuard::Reply> LookupGuard::ChooseReplyForExistingTarget(CallRecord& c
   const bool is_target = !names->source.MayBe(key) || call.IsRetryOfRemoval(key);
   const bool may_have_mounts =
       std::ranges::any_of(nodes_.FindNodes(key), [&](Node node) { return nodes_.GetFid(node) == fid; });
-  if (is_target && !may_have_mounts && !names->is_target_name_traversed) co_return Reply::kAbsent;
+  // For an absent target below the source, the kernel gives EINVAL without a request.
+  const bool is_below_source = std::ranges::any_of(
+      loops_.ListPathNodes(key.first), [&](Node ancestor) { return *nodes_.FindLocation(ancestor) == source; });
+  if (is_target && !may_have_mounts && !is_below_source && !names->is_target_name_traversed) co_return Reply::kAbsent;
   // There is no second retry. A dentry of the target is older than the retry's lookup of the source, so both names have
   // existed at once.
   if (call.IsRetryOfRemoval(key) || call.IsRetryOfSource(key)) co_return Reply::kResult;

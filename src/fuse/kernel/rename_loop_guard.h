@@ -25,9 +25,11 @@ class RenameLoopGuard {
   bool NeedsCheck(const EntryKey& key) { return !HasCurrentPath(key.first) || MayBeFormerAncestor(key); }
   Task<Action> ChooseAction(CallRecord& call, EntryKey key);
 
- private:
   using Nodes = absl::InlinedVector<Node, 8>;
+  // `node` and those above it, without the root. Each has a location.
+  Nodes ListPathNodes(Node node) const;
 
+ private:
   static constexpr Duration kMaxCallDuration = 30s;
   static constexpr size_t kMaxNodeCount = 16384;
 
@@ -40,8 +42,6 @@ class RenameLoopGuard {
   void RecordRevocation(const EntryKey& name, bool is_own_change);
   bool HasCurrentPath(Node node);
   bool MayBeFormerAncestor(const EntryKey& key);
-  // `node` and those above it, without the root.
-  Nodes ListPathNodes(Node node) const;
   // Asks the shards, and records the result. A name that is not confirmed within `timeout` counts as changed
   // for this call only.
   Task<Nodes> ListFormerAncestors(Node node, Duration timeout);
