@@ -19,4 +19,4 @@ Linux 7.3 has no further `fuse_dir_` function for locks in `/proc/kallsyms`, and
 | Hold a local lock on each directory that another mount has open, and release it for a waiter | `LOCK_NB` would fail although nobody holds the lock, for example beside any `ls` |
 | Let only one mount at a time open a directory | `ls` would wait for every open descriptor on other hosts |
 
-**Test.** `test_lock_on_a_directory_excludes_another_mount`, an expected failure.
+**Test.** `test_lock_on_a_directory_excludes_only_its_own_mount` asserts the documented limit.

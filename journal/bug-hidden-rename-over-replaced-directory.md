@@ -9,7 +9,8 @@ after the lookup of the kernel's only retry, the mount asked for another retry. 
 check for entries had timed out, the check is repeated. That second case is from reading, and no test shows it. No attempt failed.
 
 **Left.** `ESTALE` remains if an empty target is moved away at that point. A rename on a link with a delay of 100 ms times out while another mount replaces its
-target without a pause for 10 s.
+target without a pause for 10 s: each request names the inode that it replaces, which is one round trip old. The client cannot fix that, because its read of the
+target and its request are always a round trip apart. The shard has to read the target itself, which needs a field in `Rename` that allows any target. Not built.
 
 **Cost.** One read and a second rename, only where the call used to fail.
 

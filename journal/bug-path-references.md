@@ -19,4 +19,4 @@ the file open until `FUSE_NOTIFY_PRUNE` made the kernel forget the inode. Both k
 | Prune at the revocation of the name, and open the file if it stays | A reference outlives its lease after 3 s, and then no revocation comes |
 | The shard reports each removal to all mounts, as it does a `chown`, and frees the file only after each has pruned it or opened it | This one is complete from Linux 6.18. But each removal wakes every mount, and `OrphanCollector` relies on nobody opening an orphan. An `inotify` watch also keeps the inode, so an editor would keep a removed file's space and quota |
 
-**Test.** `test_replaced_file_stays_readable`, an expected failure.
+**Test.** `test_replaced_file_stays_readable_unless_only_o_path_refers_to_it` asserts the documented limit.

@@ -9,8 +9,7 @@
 A removed directory also answered `ENODATA` for an attribute that its own mount had just set, because only replies with a status recorded that it has any.
 
 **Left.** A call through a descriptor has no lookup, and still gives `ESTALE`.
-Open, with no fix tried: `XATTR_REPLACE` by path gave it in 7 of 18 runs with repeated pauses of the metadata nodes for 0.6 s. By the code, the retry waits for the
-kernel's inode lock, and that time counts toward `kInodeRetryDuration`. The test reports only that outcome as an expected failure.
+For `ESTALE` by path during stalls see `bug-retry-not-recognized.md`.
 
 **Cost.** In such a repeat, one read for each component of the path that has extended attributes.
 

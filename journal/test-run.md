@@ -98,4 +98,3 @@ Races between the threads of one process are left to ThreadSanitizer and to the 
 ## Expected failures
 
 Two became strict after 20 of 20 runs had failed as expected: `syncfs`, and the replaced file behind `O_PATH`, which now waits until the file has been freed.
-`test_noreplace_onto_an_entry_of_the_source_gives_eexist` cannot, because it needs a lease to expire within one call, and no status shows a single lease.
