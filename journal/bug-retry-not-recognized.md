@@ -8,7 +8,8 @@ only if the thread had spent under 0.5 s outside requests. A wait for the inode'
 
 **Fix.** The retry begins with the thread's next request. Its lookups read the system call, and if that ends with a request for the inode, the retry and the
 handle last until that request, within 30 s. Only calls such as `stat`, which may send no further request, keep the 0.5 s.
-My first list of such calls lacked `getxattr` and `listxattr`, which then failed beside the paused mount.
+My first list of such calls lacked `getxattr` and `listxattr`, which then failed beside the paused mount. My second version failed if the pause fell
+between a permission check and the first lookup, so a final request is expected until that lookup.
 
 A `CREATE` that answered `ESTALE` did not mark a retry at all, so the following `open` was unprotected. That is from reading. Either cause can explain an audit's
 one `ESTALE` from `open`, which no test has reproduced.

@@ -3,9 +3,9 @@
 namespace firn {
 
 Duration CallRecord::RecordRequest(TimePoint now) {
-  is_final_request_expected_ = IsFinalRequestExpected();
-  if ((std::exchange(is_first_request_expected_, false) || is_final_request_expected_) && now < inode_retry_deadline_)
-    inode_retry_end_ = now + kInodeRetryDuration;
+  // Permission checks can precede the lookup that finds out the retried call.
+  is_final_request_expected_ = std::exchange(is_first_request_expected_, false) || IsFinalRequestExpected();
+  if (is_final_request_expected_ && now < inode_retry_deadline_) inode_retry_end_ = now + kInodeRetryDuration;
   const TimePoint previous_time = std::exchange(request_time_, now);
   return request_count_++ == 0 ? Duration::max() : now - previous_time;
 }
