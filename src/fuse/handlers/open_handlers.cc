@@ -160,6 +160,7 @@ Task<> OpenHandlers::Open(fuse_req_t handle, Fid fid, fuse_file_info info) {
     co_return;
   }
   request.GetCall().ExcludeSource(fid);
+  request.GetCall().SetFinalRequestExpected(false);
   appends_.RecordOpener(request, info.flags);
   Result<OpenedFile> file = co_await OpenExisting(request.GetCaller(), fid, info.flags);
   if (!file.ok()) co_return request.ReplyToInodeRequest(file.status());
