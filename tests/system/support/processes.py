@@ -49,10 +49,11 @@ def is_stopped(pid):
 def count_threads_in_own_calls(pid):
     count = 0
     for thread in Path(f"/proc/{pid}/task").glob("*"):
-        # Such a thread has closed its copies of the descriptors.
+        # Such a thread sends notifications, or has closed its copies of the descriptors.
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-            is_sleeping = read_stat_fields(thread)[0] in "SD"
-            count += is_sleeping and len(list((thread / "fd").iterdir())) <= 1
+            state = read_stat_fields(thread)[0]
+            is_blocked_notifier = state == "D" and (thread / "comm").read_text() == "firn-notify\n"
+            count += is_blocked_notifier or (state in "SD" and len(list((thread / "fd").iterdir())) <= 1)
     return count
 
 
