@@ -47,6 +47,9 @@ upload, and on S3 the MD5. The first two could be one pass. Linking libcurl rais
 With `--backend`, seed 99 never rebuilt a copy. The repair started a recall and looked again after 5 s, but a `cache_duration` of 0 evicted the volume
 after 3 s, each time. A volume that background work has recalled now stays for 30 s, or until its first use.
 
+Two planted bugs show that its checks are live. Without the comparison of an upload, seed 41 erases the only copy on a node. With an absent identity
+object accepted, seed 17 fails the restore of an intact copy.
+
 ## Rejected along the way
 
 - `posix_spawn` for the site's program: it cannot set the parent-death signal, so `firn cluster down` left recalls running.
