@@ -113,14 +113,15 @@ directories that only this kernel knows, whose cached names need no lock.
 
 **The `rename` of 43 s** had two budgets in a row. Its path walk could take 25 s, and the queue of the rename lock then began its own 11 s, plus a request of
 10 s. The wait for that lock also counted as a pause between two calls, which restarted the walk's timer. Now a walk has 17 s, so that one holder's request
-fits after it, and it passes its start time on to the locks that it may wait for next. This is from reading the code; the test passes since.
+fits after it, and it passes its start time on to the locks that it may wait for next. That is from reading the code, and the system test passes since. The simulator then found a third part in 4 of
+1,500 seeds: each queued rename waits for its directories, whose requests had their full 10 s. So all requests share the deadline of the rename lock's queue.
 
 **A probe cannot see a waiter.** Behind one `write` of 200 MiB it blocks whether or not a `futimens` waits too. Treating the probe as the waiter would make every
 write of over 13 s short, with nobody waiting. So a search remains, but only for a file that has been stalled for 1 s, and only among its own callers' processes.
 It reads neither `wchan` nor the callers' memory.
 
 **`chmod` behind synchronous writes.** Writes that made progress never failed for a `chmod`, so one that could not be restarted broke the bound. Now every waiter
-ends them after 24 s. With dirty mapped pages that still took over 30 s, twice:
+ends them after 21 s. It was 24 s at first, which left too little for the call's path walk and its own request in a run of the whole suite. With dirty mapped pages that still took over 30 s, twice:
 
 1. Each restart dropped the written pages. The mapping filled them again, and the next write waited 0.4 s for that fill. Such files now get no restarts.
 2. Each writeback that timed out for the waiter dropped its pages too, with the same effect: 4 calls left the queue in a second. That drop now follows the waiter.
@@ -129,7 +130,10 @@ ends them after 24 s. With dirty mapped pages that still took over 30 s, twice:
 sample: 800 renames took 120 s. And passing the rename lock's age on to the directories' queues gave each directory a new 3 s: ten renames took 28 s. After
 18 s behind the rename lock, all queues are now drained.
 
-**Cost.** A path that needs over 17 s fails, where it had 25 s. Synchronous writers that cannot be restarted get `ETIMEDOUT` if a `chmod` has waited for 24 s. A process
+One more came from the whole suite: with one rule for all waiters, 3 s without a slow success counted as an outage, which a series of restarted writes can look like.
+A waiter that blocks no directory allows 10 s, as before.
+
+**Cost.** A path that needs over 17 s fails, where it had 25 s. Synchronous writers that cannot be restarted get `ETIMEDOUT` if a `chmod` has waited for 21 s. A process
 that has not used a file for a minute, and then calls `fchmod` on it, waits for the running writes.
 
 **Left.** Six files still read `/proc/PID/stack` or `wchan` for other purposes, and three list all processes. `scripts/lint` names them and admits no other.

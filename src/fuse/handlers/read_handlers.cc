@@ -18,6 +18,8 @@ constexpr Duration kRepeatableFillTimeout = 20ms;
 constexpr Duration kFillTimeout = 1s;
 // A healthy cluster serves a fill in this time, whatever the other holders of the file's locks have taken.
 constexpr Duration kMinFillTimeout = 1s;
+// For the GETATTR and the first fill of one read. The repeats of a failed fill follow.
+constexpr Duration kMaxReadDuration = 25s;
 // The caller of a faster fill is not inspected.
 constexpr Duration kInspectionDelay = 100ms;
 
@@ -88,7 +90,9 @@ Task<> ReadHandlers::FillPages(Request& request, FileHandle file, uint64_t offse
 Task<Result<std::string>> ReadHandlers::ReadPages(const Request& request, FileHandle file, uint64_t offset,
                                                   size_t length) {
   const Fid fid = files_.at(file).fid;
-  const TimePoint deadline = failed_fills_.BeginFill(fid, offset, length);
+  TimePoint deadline = failed_fills_.BeginFill(fid, offset, length);
+  if (const CallRecord& call = request.GetCall(); call.size_request.request_count + 1 == call.GetRequestCount())
+    deadline = std::min(deadline, GetNow() + kMaxReadDuration - call.size_request.duration);
   const Future<Result<std::string>> result;
   TaskScope scope;
   scope.Spawn(StoreResult(client_.Read(file, offset, length, RestoreMode::kFail), result));
@@ -98,7 +102,8 @@ Task<Result<std::string>> ReadHandlers::ReadPages(const Request& request, FileHa
         TimeOutAfter(kInspectionDelay, request.GetInodeLocks().WaitUntilWriterIsOverdue(request.GetThread()), result));
   }
   std::optional<Result<std::string>> data = co_await result.TakeUntil(deadline);
-  if (!data) data.emplace(Status(pb::TIMED_OUT, "the previous read of these pages has just timed out"));
+  if (!data)
+    data.emplace(Status(pb::TIMED_OUT, "an earlier request of this read, or for its pages, has used up the timeout"));
   if (data->ok()) failed_fills_.RecordSuccess(fid, offset, length);
   if (IsTransient(data->code())) failed_fills_.RecordTimeout(fid, offset, length);
   co_return std::move(*data);

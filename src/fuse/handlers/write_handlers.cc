@@ -156,7 +156,7 @@ Task<Status> WriteHandlers::WriteData(const Request& request, const fuse_file_in
   co_await page_cache_.writes.FinishWrite(fid, write);
   // Another mount's change may have had the pages dropped and refilled between the kernel's copy and this request.
   if (!is_uncached && (write.has_other_writer || client_.MayHaveOtherWriter(fid)))
-    co_await page_cache_.writes.DropWrittenPages(fid, offset, write.length);
+    co_await page_cache_.writes.DropWrittenPages(fid, offset, write.length, request.GetCall().reply_time);
   // The write has succeeded, so a failure is for the next call to return.
   if (kind == WriteKind::kContinuation)
     std::ignore = co_await client_.FlushUnderLock(info.fh, FlushMode::kClose, kSyncTimeout);

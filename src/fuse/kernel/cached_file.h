@@ -98,6 +98,7 @@ struct CachedFile {
   bool has_read_only_resize = false;  // The kernel may have discarded the last reply that has set max_size.
   uint64_t update_size = 0;           // To which the running update raises the size.
   std::vector<PageFill> running_fills;
+  TimePoint fill_time;  // When the latest fill arrived.
   std::vector<PageFill> running_writebacks;
   std::optional<Future<int>> content_drop;  // Of all pages, by the latest InvalidateContent that had any.
   std::vector<RangeDrop> range_drops;       // Of the pages that other mounts have changed.

@@ -91,6 +91,7 @@ void CachedFileTable::BeginFill(Fid fid, const CachedHandle& handle, const PageF
   file.ConfirmOpen(handle.open_version);
   file.has_pages = file.has_new_pages = true;
   file.running_fills.push_back(fill);
+  file.fill_time = fill.receive_time;
 }
 
 // A failed read-ahead leaves empty pages, which read(2) fills even beyond the size. Meanwhile it holds the page with

@@ -6,11 +6,17 @@ Duration CallRecord::RecordRequest(TimePoint now) {
   // Permission checks can precede the lookup that finds out the retried call.
   is_final_request_expected_ = std::exchange(is_first_request_expected_, false) || IsFinalRequestExpected();
   if (is_final_request_expected_ && now < inode_retry_deadline_) inode_retry_end_ = now + kInodeRetryDuration;
+  // Only a second lookup of an absent name can follow in the same call.
+  if (retried_change_ && request_count_ > retried_change_->absence_request_count) retried_change_.reset();
   const TimePoint previous_time = std::exchange(request_time_, now);
   return request_count_++ == 0 ? Duration::max() : now - previous_time;
 }
 
 void CallRecord::RecordLookup(LookupResult lookup) {
+  if (retried_change_ && lookup.key == retried_change_->source.value_or(retried_change_->removed)) {
+    uint64_t& absence_request_count = retried_change_->absence_request_count;
+    absence_request_count = lookup.node != 0 ? UINT64_MAX : std::min(absence_request_count, request_count_);
+  }
   if (last_lookup_.key != lookup.key) std::swap(last_lookup_, lookup_of_previous_name_);
   last_lookup_ = std::move(lookup);
 }

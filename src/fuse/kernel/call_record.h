@@ -35,6 +35,8 @@ class CallRecord : public std::enable_shared_from_this<CallRecord> {
     EntryKey removed;
     std::optional<EntryKey> source;  // Of a rename, whose target is `removed`.
     Fid non_empty_target = 0;        // A directory with entries that the retry has found under `removed`.
+    // The request at which the retry has found its source, or else `removed`, absent. It then ends without a change.
+    uint64_t absence_request_count = UINT64_MAX;
   };
 
   // After ESTALE the kernel retries a call once. This is what is known about the attempt that has sent a request.
@@ -135,7 +137,13 @@ class CallRecord : public std::enable_shared_from_this<CallRecord> {
   int running_request_count = 0;
   TimePoint reply_time;  // Of the latest reply.
   PathWalkTimer path_walk;
-  bool is_in_path_walk = false;  // The latest request can be part of one.
+  // The latest GETATTR of a cached read, which a page fill of the same call may follow.
+  struct SizeRequest {
+    uint64_t request_count = 0;
+    Duration duration{};
+  } size_request;
+  bool is_in_path_walk = false;     // The latest request can be part of one.
+  bool may_wait_for_inode = false;  // The call of the latest request may go on to lock the file that it has found.
   // The thread has sent an unlink, rmdir or rename, which costs a retry if the kernel has cached the name.
   bool has_removed_name = false;
   // An open or chdir that DirectoryFollower has failed with ESTALE, and until when the thread may be retrying it.

@@ -117,10 +117,12 @@ pb::PageState ContentInvalidator::UpdatePageState(Fid fid) {
   CachedFile& file = files_.GetOpenFile(fid);
   std::erase_if(file.range_drops, [](const RangeDrop& drop) { return drop.result.IsReady(); });
   const bool can_grow = !file.NeedsLockToGrow() || !file.has_failed_resize;
-  const bool is_outdated =
-      !file.range_drops.empty() || truncated_fids_.contains(fid) || (can_grow && file.IsSizeOutdated());
+  const bool is_dropping = file.content_drop && !file.content_drop->IsReady();
+  // Without range drops, a changed page can be behind one that a fill keeps locked.
+  const bool has_changed_pages = !file.range_drops.empty() || (is_dropping && !files_.MayBeMappedForWriting(fid));
+  const bool is_outdated = has_changed_pages || truncated_fids_.contains(fid) || (can_grow && file.IsSizeOutdated());
   if (!is_outdated) file.outdated_time.reset();
-  state.set_has_pages(file.IsMappable() && file.content_drop && !file.content_drop->IsReady());
+  state.set_has_pages(file.IsMappable() && is_dropping);
   // An update that is stuck delays only the first changes.
   state.set_is_outdated(is_outdated && (!file.outdated_time || GetNow() < *file.outdated_time + kOutdatedPagesTimeout));
   return state;

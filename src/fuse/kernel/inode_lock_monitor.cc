@@ -20,9 +20,11 @@ constexpr Duration kMinClusterWait = 20ms;
 // Not all programs repeat a short write, so the holders are disturbed as late as the waiter's own request allows.
 constexpr Duration kUrgentWait = 13s;
 constexpr Duration kMaxWait = 16s;
-// These apply while the holders' requests succeed.
+// Applies while the holders' requests succeed. The call's path walk, the drain of the queue and its own request follow.
+constexpr Duration kMaxWaitWithProgress = 21s;
+// For the calls that wait for a waiter's directory. Any other waiter allows kRequestTimeout between two successes.
 constexpr Duration kMaxProgressInterval = 3s;
-constexpr Duration kMaxWaitWithProgress = 24s;
+constexpr Duration kMaxDirectoryWait = 25s;
 // The descriptors of a file that is renamed through a placeholder keep its old name.
 constexpr Duration kMaxRenameWait = 6s;
 // Beyond this wait in its directory's queue, a removal does not measure its file's.
@@ -139,7 +141,10 @@ void InodeLockMonitor::UpdateContention(Fid fid, File& file) {
   TimePoint wait_start = file.directory_wait_start;
   for (const auto& [thread, waiter] : file.waiters) wait_start = std::min(wait_start, waiter.start_time);
   const Duration wait = GetNow() - std::min(GetNow(), wait_start);
-  const Duration max_wait = GetNow() - file.progress_time < kMaxProgressInterval ? kMaxWaitWithProgress : kMaxWait;
+  const bool blocks_directory = file.directory_wait_start <= GetNow() - kUrgentWait;
+  const Duration max_wait = GetNow() - file.progress_time < (blocks_directory ? kMaxProgressInterval : kRequestTimeout)
+                                ? kMaxWaitWithProgress
+                                : kMaxWait;
   LockContention contention = wait >= kUrgentWait ? kUrgent : file.waiters.empty() ? kNone : kWaiting;
   if (wait >= max_wait || GetNow() < file.overdue_holder_end) contention = kOverdue;
   // The client forgets the contention of a file that is closed.
@@ -206,8 +211,8 @@ void InodeLockMonitor::UpdateWaiters(Fid fid, File& file, std::span<const Blocke
     const auto lookups = record != nullptr ? record->ListLookups() : CallRecord::Lookups();
     const bool has_two_names = call.IsRename() || call.IsLink() || call.IsUnknown();
     const bool has_lookup = record != nullptr && (lookups[0]->fid == fid || (has_two_names && lookups[1]->fid == fid));
-    const bool is_path_call =
-        !blocked.uses_descriptor && (call.IsUnknown() ? has_lookup && record->is_in_path_walk : call.MayWaitForInode());
+    const bool is_path_call = !blocked.uses_descriptor &&
+                              (call.IsUnknown() ? has_lookup && record->may_wait_for_inode : call.MayWaitForInode());
     if (blocked.fid != fid && !(is_path_call && (has_lookup || (cached_name != nullptr && !call.IsRemoval()))))
       continue;
 
@@ -233,7 +238,7 @@ void InodeLockMonitor::RecordBlockedLock(File& file, Fid lock, TimePoint start_t
   queues_.RecordHolder(lock, std::max(start_time, GetNow() - kProcessSearchInterval));
   const Duration wait = queues_.GetMaxWait(lock);
   file.directory_wait_start = std::min(file.directory_wait_start, GetNow() - wait);
-  if (wait >= kMaxWaitWithProgress + 1s) queues_.ExhaustBudget(lock);
+  if (wait >= kMaxDirectoryWait) queues_.ExhaustBudget(lock);
 }
 
 }  // namespace firn

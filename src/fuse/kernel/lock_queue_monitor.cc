@@ -60,6 +60,11 @@ Duration LockQueueMonitor::GetProbeAge(Fid lock) const {
   return queue == queues_.end() ? 0s : GetNow() - std::min(GetNow(), queue->second.probe_start);
 }
 
+TimePoint LockQueueMonitor::GetRenameWaitStart() const {
+  const auto queue = queues_.find(kRenameLock);
+  return queue == queues_.end() || queue->second.probe_start == kNoDeadline ? kNoDeadline : queue->second.wait_start;
+}
+
 bool LockQueueMonitor::MayHaveLongQueue(Fid parent) const {
   return !queues_.empty() && std::max(GetMaxWait(parent), GetMaxWait(kRenameLock)) >= kLongWait;
 }
@@ -75,7 +80,7 @@ bool LockQueueMonitor::BeginRequest(Holder& holder, Duration pause) {
     // A thread that has just got a reply is no evidence of a queue: it may be the only caller.
     queue->is_draining |=
         pause >= kLongWait && queue->used_budget >= kOverdueBudget && GetNow() - queue->wait_start >= kMaxWait;
-    is_admitted &= !queue->is_draining && (holder.mode != LockMode::kExclusive || GetNow() >= global_drain_end_);
+    is_admitted &= !queue->is_draining && (holder.mode != LockMode::kExclusive || !IsDrainingAllQueues());
   }
   return is_admitted;
 }

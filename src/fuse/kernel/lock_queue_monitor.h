@@ -71,6 +71,11 @@ class LockQueueMonitor {
   // An upper and a lower bound on the longest wait for `lock`. Both are 0 unless slow requests hold it.
   Duration GetMaxWait(Fid lock) const;
   Duration GetProbeAge(Fid lock) const;
+  // Each rename in a queue can wait for another directory, and so for any request. This is when the oldest may have
+  // begun, or kNoDeadline without such a queue.
+  TimePoint GetRenameWaitStart() const;
+  // Whether that queue is so old that no request may take long.
+  bool IsDrainingAllQueues() const { return GetNow() < global_drain_end_; }
 
   // How long calls may have queued behind recent slow requests. The mount's requests carry this age, so that a queue
   // on a kernel lock waits for a shard's backlog once, and not once for each call. All requests do, because the

@@ -7,6 +7,7 @@ namespace {
 constexpr Duration kInvalidationTimeout = 1s;
 // A cached write keeps its last page locked until the reply, unless that page is valid.
 constexpr Duration kLockedPageTimeout = 2ms;
+constexpr Duration kPartialPageTimeout = 50ms;
 
 }  // namespace
 
@@ -76,12 +77,15 @@ Task<> WriteTracker::FinishWrite(Fid fid, PageWrite write) {
 }
 
 // The write has made only those pages valid that it covers, and has unlocked them.
-Task<> WriteTracker::DropWrittenPages(Fid fid, uint64_t offset, uint64_t length) {
+Task<> WriteTracker::DropWrittenPages(Fid fid, uint64_t offset, uint64_t length, TimePoint call_start_time) {
   files_.MarkPagesStale(fid);
   const uint64_t begin = (offset + GetPageSize() - 1) / GetPageSize() * GetPageSize();
   const uint64_t end = (offset + length) / GetPageSize() * GetPageSize();
   if (begin < end)
     std::ignore = co_await writebacks_.DropPages(fid, GetNow() + kInvalidationTimeout, begin, end - begin);
+  // A partly written page may have been refilled since the copy too. Otherwise it may be locked until the reply.
+  if (files_.GetOpenFile(fid).fill_time >= call_start_time && end - begin != length)
+    std::ignore = co_await writebacks_.DropPages(fid, GetNow() + kPartialPageTimeout, offset, length);
 }
 
 void WriteTracker::RecordFailedWrite(Fid fid) {

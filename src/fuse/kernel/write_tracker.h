@@ -24,8 +24,9 @@ class WriteTracker {
   // These enclose a write other than a writeback.
   void BeginWrite(Fid fid, const PageWrite& write);
   Task<> FinishWrite(Fid fid, PageWrite write);
-  // Follows a cached write beside another writer, whose changes the shard reports only for pages that were read.
-  Task<> DropWrittenPages(Fid fid, uint64_t offset, uint64_t length);
+  // Follows a cached write beside another writer, whose changes the shard reports only for pages that were read. The
+  // kernel has copied the data after `call_start_time`.
+  Task<> DropWrittenPages(Fid fid, uint64_t offset, uint64_t length, TimePoint call_start_time);
   void RecordFailedWrite(Fid fid);
 
  private:
