@@ -18,7 +18,13 @@ if(NOT FIRN_SANITIZER)
   add_library(firn_kernel_model STATIC ${kernel_sources})
   target_link_libraries(firn_kernel_model PUBLIC firn_sim_runtime firn_runtime)
 
+  file(GLOB kernel_check_sources CONFIGURE_DEPENDS kernel_checks/*.cc)
+  add_executable(kernel_model_test ${kernel_check_sources})
+  target_link_libraries(kernel_model_test firn_kernel_model GTest::gmock_main)
+  add_test(NAME kernel_model_test COMMAND kernel_model_test)
+
   file(GLOB mount_sources CONFIGURE_DEPENDS mount/*.cc)
   add_executable(firn_mount_sim ${mount_sources})
   target_link_libraries(firn_mount_sim firn_kernel_model firn_fuse firn_meta firn_data CLI11::CLI11)
+  add_test(NAME mount_sim_seeds COMMAND firn_mount_sim --seed 1 --count 200 --jobs 8)
 endif()

@@ -2,6 +2,7 @@
 """Measures the simulator: plants one bug at a time in a copy of the tree, and runs seeds until one fails."""
 
 import argparse
+import os
 import re
 import subprocess
 import sys
@@ -101,25 +102,60 @@ BUGS = {
     "overtaken_grant_accepted": ("client/lease_cache.cc", "if (granted_sequence >= highest_sequence_)", "if (true)"),
     "timeout_reported_as_not_applied": ("cluster/shard_router.cc", "call.may_have_applied = true;", ""),
 }
+# For firn_mount_sim. Most undo the fix of a bug in journal/.
+MOUNT_BUGS = {
+    "late_reply_not_followed": (
+        "fuse/kernel/kernel_cache_replies.cc",
+        "if (!reply->HasNextRequest()) {",
+        "if (false) {",
+    ),
+    "equal_renames_unguarded": (
+        "fuse/handlers/lookup_handler.cc",
+        "if (guard_.NeedsCheck(",
+        "if (false && guard_.NeedsCheck(",
+    ),
+    "kernel_size_not_raised": (
+        "fuse/kernel/content_invalidator.cc",
+        "const bool has_reader =",
+        "version.size = 0;\nconst bool has_reader =",
+    ),
+    "pages_not_dropped": (
+        "fuse/kernel/content_invalidator.cc",
+        "if (std::exchange(files_.GetOpenFile(fid).has_new_pages, false))",
+        "if (false)",
+    ),
+    "attributes_not_invalidated": (
+        "fuse/kernel/kernel_cache.cc",
+        "if ((lease.bits() & (pb::LEASE_ATTR | pb::LEASE_PERM)) != 0) {",
+        "if (false) {",
+    ),
+    "lock_queue_not_drained": (
+        "fuse/kernel/lock_queue_monitor.cc",
+        "return is_admitted;",
+        "return is_admitted || true;",
+    ),
+}
+BUGS |= MOUNT_BUGS
 
 
-def build_simulator(tree, job_count):
-    subprocess.run(["ninja", "--quiet", f"-j{job_count}", "-C", tree / "build", "firn_sim"], check=True)
+def build_simulator(tree, simulator, job_count):
+    subprocess.run(["ninja", "--quiet", f"-j{job_count}", "-C", tree / "build", simulator], check=True)
 
 
 def find_failure(tree, bug, seed_count, job_count):
     """Returns the lowest failing seed with its message, or None."""
     path, original_text, defective_text = BUGS[bug]
+    simulator = "firn_mount_sim" if bug in MOUNT_BUGS else "firn_sim"
     source_file = tree / "src" / path
     source = source_file.read_text()
     if original_text not in source:
         sys.exit(f"{bug}: {path} no longer contains {original_text!r}")
     source_file.write_text(source.replace(original_text, defective_text, 1))
     try:
-        build_simulator(tree, job_count)
+        build_simulator(tree, simulator, job_count)
     finally:
         source_file.write_text(source)
-    command = [tree / "build/bin/firn_sim", f"--count={seed_count}", f"--jobs={job_count}", "--max-failures=1"]
+    command = [tree / "build/bin" / simulator, f"--count={seed_count}", f"--jobs={job_count}", "--max-failures=1"]
     output = subprocess.run(command, capture_output=True, text=True).stdout
     failures = re.findall(r"^seed (\d+) failed: +(.*)", output, re.MULTILINE)
     return min(((int(seed), message) for seed, message in failures), default=None)
@@ -137,6 +173,8 @@ def main():
     subprocess.run(
         ["git", "-C", REPOSITORY, "checkout-index", "--all", "--force", f"--prefix={tree.resolve()}/"], check=True
     )
+    # The libfuse that scripts/build has installed.
+    os.environ["PKG_CONFIG_PATH"] = str(REPOSITORY.resolve() / "build/lib/pkgconfig")
     subprocess.run(["cmake", "-G", "Ninja", "-S", tree, "-B", tree / "build"], check=True, stdout=subprocess.PIPE)
     missed_count = 0
     for bug in arguments.bug or BUGS:

@@ -73,7 +73,10 @@ Task<int> InodeCache::UpdateAttributes(KernelThread& thread, Inode& inode, unsig
   if (reply.error_number != 0) co_return reply.error_number;
   const auto body = DecodePart<fuse_attr_out>(reply.body);
   co_await ApplyAttributes(thread, inode, body, version);
-  if (result != nullptr) *result = body.attr;
+  if (result == nullptr) co_return 0;
+  *result = body.attr;
+  if (inode.is_extending && result->size != inode.attributes.size)
+    co_await thread.AcquireLock(inode.lock, /*is_shared=*/true);
   co_return 0;
 }
 

@@ -25,6 +25,7 @@ enum AttributeMask : uint8_t { kPermissionFields = 1, kSizeField = 2, kTimeField
 
 struct Inode {
   bool IsDirectory() const { return S_ISDIR(attributes.mode); }
+  void RecordModification() { invalid_fields |= kSizeField | kTimeFields; }
 
   uint64_t node_id = 0;
   uint64_t lookup_count = 0;
@@ -33,7 +34,8 @@ struct Inode {
   TimePoint expiry;
   unsigned invalid_fields = kAllFields;
   bool is_size_unstable = false;  // During a truncation or an extending write.
-  bool is_dead = false;           // A directory that this kernel has removed.
+  bool is_extending = false;
+  bool is_dead = false;  // A directory that this kernel has removed.
   SimLock lock;
   std::weak_ptr<Dentry> alias;  // Of a directory.
   std::map<uint64_t, std::shared_ptr<Page>> pages;

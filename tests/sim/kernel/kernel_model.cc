@@ -58,7 +58,7 @@ Task<int> KernelModel::InvalidateEntry(KernelThread& thread, uint64_t parent_id,
   const DentryPointer directory = parent->alias.lock();
   if (!directory || !directory->children.contains(name)) co_return ENOENT;
   const DentryPointer dentry = directory->children.at(name);
-  parent->invalid_fields = kAllFields;
+  parent->RecordModification();
   dentry->expiry = {};
   if (!only_expires) DentryCache::Unhash(*dentry);
   co_return 0;
@@ -86,7 +86,7 @@ Task<int> KernelModel::RaiseSize(KernelThread& thread, fuse_notify_store_out not
     spdlog::debug("raising the size of {:#x} to {}", notification.nodeid, end);
     inodes_.RaiseVersion(*inode);
     inode->attributes.size = end;
-    inode->invalid_fields |= kSizeField | kTimeFields;
+    inode->RecordModification();
   }
   // An existing page does not change, and the model cannot make the mount's event loop wait for another thread's CPU.
   const uint64_t index = notification.offset / kPageSize;

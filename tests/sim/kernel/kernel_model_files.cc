@@ -120,7 +120,7 @@ Task<int> KernelModel::Write(KernelThread& thread, const File& file, uint64_t of
   Inode& inode = *file.dentry->inode;
   const SystemCallScope scope(thread, SYS_pwrite64, {inode.node_id, 0, data.size(), offset});
   const SimLock::Guard guard = co_await thread.AcquireLock(inode.lock);
-  inode.is_size_unstable = offset + data.size() > inode.attributes.size;
+  inode.is_size_unstable = inode.is_extending = offset + data.size() > inode.attributes.size;
   LockedPage locked = co_await LockPageAt(thread, inode, offset / kPageSize);
   locked.page->data.replace(offset % kPageSize, data.size(), data);
   locked.page->is_valid |= data.size() == kPageSize;
@@ -139,8 +139,8 @@ Task<int> KernelModel::Write(KernelThread& thread, const File& file, uint64_t of
     FIRN_CHECK(DecodePart<fuse_write_out>(reply.body).size == data.size(), "a write within one page is short");
     inode.attributes.size = std::max<uint64_t>(inode.attributes.size, offset + data.size());
   }
-  inode.invalid_fields |= kSizeField | kTimeFields;
-  inode.is_size_unstable = false;
+  inode.RecordModification();
+  inode.is_size_unstable = inode.is_extending = false;
   co_return reply.error_number;
 }
 

@@ -81,7 +81,7 @@ Task<int> KernelModel::TryMakeNode(KernelThread& thread, Path path, mode_t mode,
   if (reply.error_number != 0) co_return reply.error_number;
   const auto entry = DecodePart<fuse_entry_out>(reply.body);
   status = entry.attr;
-  directory.invalid_fields = kAllFields;
+  directory.RecordModification();
   co_return (co_await dentries_.AddEntry(thread, parent, name, entry, {})).error_number;
 }
 
@@ -116,7 +116,7 @@ Task<int> KernelModel::TryRemove(KernelThread& thread, Path path, bool is_direct
       co_await connection_.Call(thread, is_directory ? FUSE_RMDIR : FUSE_UNLINK, directory.node_id, EncodeParts(name));
   if (reply.error_number == ENOENT) DentryCache::Unhash(*dentry);
   if (reply.error_number != 0) co_return reply.error_number;
-  directory.invalid_fields = kAllFields;
+  directory.RecordModification();
   RecordUnlink(*dentry);
   co_return 0;
 }
@@ -182,7 +182,8 @@ Task<int> KernelModel::RenameLocked(KernelThread& thread, DentryPointer source, 
   }
   if (reply.error_number != 0) co_return reply.error_number;
   moved.invalid_fields |= kTimeFields;
-  source_parent->inode->invalid_fields = target_parent->inode->invalid_fields = kAllFields;
+  source_parent->inode->RecordModification();
+  target_parent->inode->RecordModification();
   if (target) RecordUnlink(*target);
   DentryCache::Move(source, target_parent, target_name);
   co_return 0;
@@ -210,7 +211,7 @@ Task<KernelModel::Lookup> KernelModel::LookUpOrCreate(KernelThread& thread, Path
       co_await connection_.Call(thread, FUSE_CREATE, directory.node_id, EncodeParts(request, name));
   if (reply.error_number != 0) co_return Lookup{reply.error_number};
   opened = DecodePart<fuse_open_out>(reply.body, sizeof(fuse_entry_out));
-  directory.invalid_fields = kAllFields;
+  directory.RecordModification();
   co_return co_await dentries_.AddEntry(thread, parent, name, DecodePart<fuse_entry_out>(reply.body), {});
 }
 

@@ -10,11 +10,16 @@ namespace firn::sim {
 namespace {
 
 constexpr Duration kMaxCallDuration = 30s;
+// Writes and fsync calls wait for each other without a bound while they succeed, and a close for up to a minute.
+constexpr Duration kMaxWriteDuration = 90s;
 constexpr Duration kRetryDelay = 100ms;
 
 Task<> ReportTimeoutLater(std::string description) {
-  co_await Sleep(kMaxCallDuration);
-  ReportViolation("{} takes over 30 s", description);
+  const bool is_write =
+      description.starts_with("write") || description.starts_with("fsync") || description.starts_with("close");
+  const Duration timeout = is_write ? kMaxWriteDuration : kMaxCallDuration;
+  co_await Sleep(timeout);
+  ReportViolation("{} takes over {} s", description, timeout / 1s);
 }
 
 }  // namespace
@@ -76,16 +81,17 @@ Task<int> SimulatedCaller::MakeNameCall(NameCall& call) {
 
 Task<> SimulatedCaller::RunNameCalls() {
   using enum NameCall::Kind;
+  const size_t path_count = state_.scenario.contested_path_count;
   std::vector<NameCall>& calls = state_.name_calls.emplace_back();
   while (co_await Think()) {
     NameCall call = {.kind = random_.Draw(0.5)
                                  ? kStat
                                  : random_.ChooseOneOf({kCreate, kMakeDirectory, kUnlink, kRemoveDirectory, kRename,
                                                         kRename, kRenameNoReplace}),
-                     .path = random_.GetBelow(kContestedPaths.size()),
+                     .path = random_.GetBelow(path_count),
                      .thread = thread_.id,
                      .start_time = GetNow()};
-    call.target = (call.path + random_.GetBetween(1, kContestedPaths.size() - 1)) % kContestedPaths.size();
+    call.target = (call.path + random_.GetBetween(1, path_count - 1)) % path_count;
     call.error_number = co_await MakeCall(call.Describe(), MakeNameCall(call), {ENOENT, EEXIST, EISDIR, ENOTDIR});
     call.end_time = GetNow();
     calls.push_back(call);
@@ -105,7 +111,8 @@ Task<> SimulatedCaller::ReadStatus(const FileHistory& history, const KernelModel
 // Without ptrace, the mount cannot repeat a page fill that another mount's truncation overtakes.
 Task<> SimulatedCaller::ReadBlock(const FileHistory& history, const KernelModel::File& file) {
   const size_t first_index = history.GetCompletedIndex();
-  const bool uses_attributes = random_.Draw(0.7);
+  // The kernel serves sendfile without asking a paused mount, so that may be stale.
+  const bool uses_attributes = state_.scenario.faults == MountScenario::Faults::kPausedMounts || random_.Draw(0.7);
   const uint64_t block = random_.GetBelow(FileHistory::kMaxBlockCount);
   const std::string description =
       Describe(fmt::format("{} of block {} of", uses_attributes ? "read" : "sendfile", block), history.GetPath());

@@ -44,6 +44,13 @@ int ApplyCall(const NameCall& call, Names& names) {
   return 0;
 }
 
+// The kernel fails a rename by itself, from two lookups. LookupGuard makes them atomic only if they follow each other
+// within 10 ms, so a slower rename that has lost its source can have the error of its target instead of ENOENT.
+bool MayHaveSeenLaterTarget(const NameCall& call) {
+  return call.kind >= kRename && call.end_time - call.start_time > 10ms &&
+         (call.error_number == EEXIST || call.error_number == EISDIR || call.error_number == ENOTDIR);
+}
+
 class Search {
  public:
   explicit Search(const std::deque<std::vector<NameCall>>& calls) : calls_(calls) {}
@@ -87,7 +94,8 @@ class Search {
       State skipped = state;
       ++skipped.first[thread];
       State applied = skipped;
-      const int error_number = ApplyCall(*call, applied.second);
+      int error_number = ApplyCall(*call, applied.second);
+      if (error_number == ENOENT && MayHaveSeenLaterTarget(*call)) error_number = call->error_number;
       // No other order is better for a call without an effect.
       if (call->error_number == EAGAIN || (error_number == call->error_number && applied == skipped))
         return Visit(std::move(skipped));

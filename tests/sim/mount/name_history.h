@@ -10,7 +10,7 @@
 namespace firn::sim {
 
 // The names that the callers compete for. Each is absent, a file or an empty directory.
-inline constexpr auto kContestedPaths = std::to_array<const char*>({"a/x", "a/y", "a/z", "b/x", "b/y"});
+inline constexpr auto kContestedPaths = std::to_array<const char*>({"a/x", "a/y", "b/x", "a/z", "b/y"});
 
 struct NameCall {
   enum class Kind { kStat, kCreate, kMakeDirectory, kUnlink, kRemoveDirectory, kRename, kRenameNoReplace };

@@ -27,6 +27,7 @@ struct MountScenario {
   int name_caller_count = 0;
   int file_caller_count = 0;
   int queue_caller_count = 0;
+  size_t contested_path_count = 0;  // Fewer give more equal calls at once.
   size_t read_ahead_page_count = 1;
   Duration max_latency{};
   Duration max_think_time{};
