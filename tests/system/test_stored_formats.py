@@ -24,6 +24,7 @@ from support.usage import read_usage, walk_usage
 from support.waiting import wait_until
 
 SESSION_TIMEOUT = 30
+NAMES_WITH_BACKUP = ["version-2", "version-3", "version-3-restored", "version-4"]
 
 pytestmark = requires_root
 
@@ -70,7 +71,7 @@ def release_tree(cluster, directory):
     wait_until(try_release, "the release", timeout=2 * SESSION_TIMEOUT, interval=1)
 
 
-@pytest.mark.parametrize("name", ["version-1", "version-1-inline", "version-2", "version-3", "version-3-restored"])
+@pytest.mark.parametrize("name", ["version-1", "version-1-inline", *NAMES_WITH_BACKUP])
 def test_stored_cluster_is_intact_and_usable(stopped_cluster, name):
     cluster = stopped_cluster
     expected = load_cluster(cluster, STORED_CLUSTER_DIRECTORY / f"{name}.tar.xz")
@@ -123,7 +124,7 @@ def test_stored_cluster_is_intact_and_usable(stopped_cluster, name):
 
 
 @pytest.mark.parametrize("uses_backup", [False, True], ids=["data_directories", "backup"])
-@pytest.mark.parametrize("name", ["version-2", "version-3", "version-3-restored"])
+@pytest.mark.parametrize("name", NAMES_WITH_BACKUP)
 def test_stored_accounts_and_deleted_files_are_intact(stopped_cluster, name, uses_backup):
     cluster = stopped_cluster
     expected = load_cluster(cluster, STORED_CLUSTER_DIRECTORY / f"{name}.tar.xz")
