@@ -16,9 +16,12 @@
 **Fix.** A shard that waits only for its clients says so in its `UNAVAILABLE`. The client then repeats an unapplied call on names until 15 s after its start.
 The mount allows that only if no call can have queued for 3 s, so the waiters of a lock stay within the 19 s that its monitor already allows.
 
-**What remains.** A call still ends after 10 s if the outage itself lasts that long, if an attempt may have been applied (`ETIMEDOUT`), or if it is an `open` or
-a change of attributes whose name was cached. Calls that have queued behind another for 11 s are refused as before.
+At first only calls on names got that time, so an `open`, `utimensat` or `setxattr` without a preceding lookup still failed. Each request that transfers no data
+now gets it. `utimensat` failed once more, because it shortened its timeout by the time of a writeback even if there was none, and a shortened timeout is never extended.
 
-**Cost.** One coroutine frame for each call, and a copy of the request for a create or rename. Not measured.
+**What remains.** A call still ends after 10 s if the outage itself lasts that long, or if an attempt may have been applied (`ETIMEDOUT`). A repeat of that attempt
+would have to keep its request id. Calls that have queued behind another for 11 s are refused as before.
+
+**Cost.** One coroutine frame for each call, and a copy of the request for a create, a rename or a change of attributes. Not measured.
 
 **Test.** `test_restart_beside_outage.py`

@@ -12,7 +12,7 @@ All are from reading, unless the row says otherwise.
 | Observed once on an overloaded machine: `RENAME_NOREPLACE` gave `EEXIST` for a target that another mount had created after it had removed the source. Probably the caller got no CPU for 10 ms between its two lookups | `kMaxLookupGap` |
 | Observed: `firn fsck` failed for a minute after the removal of a node whose imported volume had been retired (once; four later attempts did not reproduce it) | |
 | Observed: beside idle drives, a reader waited 14 s behind a large rebuild. One reader can preempt an archive until it gives way to nobody. Restarting all servers after a power cut took up to 62 s at a load average of 100 | |
-| In a cold start beside a dead mount, an `open` or a change of attributes by a cached name, and a change that was in flight, still fail after 10 s | `bug-cold-start-fails-waiting-calls.md` |
+| In a cold start beside a dead mount, a change that was in flight still gives `ETIMEDOUT` after 10 s | `bug-cold-start-fails-waiting-calls.md` |
 | A restore's report cannot name files that were created after the backup and never archived | `bug-adopted-name-conflicts.md` |
 | A detached or covered mount gives `EIO` for a shortened file if it is read-only or the caller is untraceable | `docs/mount.md` |
 | Of a 32-bit program's calls the mount recognizes only `lseek` and `ftruncate`, and only on x86 | |

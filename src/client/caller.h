@@ -42,7 +42,7 @@ class Caller {
 
   // Bounds the metadata requests of one call together.
   Duration timeout = kRequestTimeout;
-  // A call on names whose `timeout` ends unapplied while a cold start waits for other clients is repeated until this.
+  // A metadata call whose `timeout` ends unapplied while a cold start waits for other clients is repeated until this.
   TimePoint cold_start_deadline = TimePoint::min();
 
   // For this long after an open for writing, another client's waits for the file's close; see pb::WriteMode.

@@ -52,7 +52,8 @@ def count_threads_in_own_calls(pid):
         # Such a thread sends notifications, or has closed its copies of the descriptors.
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):
             state = read_stat_fields(thread)[0]
-            is_blocked_notifier = state == "D" and (thread / "comm").read_text().strip() in ("firn-notify", "firn-probe")
+            name = (thread / "comm").read_text().strip()
+            is_blocked_notifier = state == "D" and name in ("firn-notify", "firn-probe")
             count += is_blocked_notifier or (state in "SD" and len(list((thread / "fd").iterdir())) <= 1)
     return count
 
