@@ -135,6 +135,8 @@ class ArchiveServer final : public Service {
 
   Task<Result<pb::ListCopiesResponse>> ListCopies(const pb::ListCopiesRequest& request) {
     if (request.lists_tombstones()) co_return store_->GetCatalog().ListTombstones(ObjectId::FromProto(request.after()));
+    // A restore of the metadata would omit the files whose copies the list lacks.
+    FIRN_CO_RETURN_IF_ERROR(store_->GetRecovery().GetFirstScanError());
     Result<pb::ListCopiesResponse> page = co_await store_->ListCopies(ObjectId::FromProto(request.after()));
     FIRN_CO_RETURN_IF_ERROR(page);
     for (auto& copy : *page->mutable_copies())
@@ -196,7 +198,7 @@ class ArchiveServer final : public Service {
         co_await ScanAllObjects(router_, [this](const pb::ArchiveObject& object) { store_->AdoptCopy(object); });
         co_await store_->ReleaseUnidentifiedRanges();
       }
-      if (!store_->GetRecovery().HasScanErrors()) co_return;
+      if (!store_->GetRecovery().HasScanErrors() && !uploader_) co_return;  // A back end may show further volumes.
       co_await Sleep(kRepairRetryDelay);
       co_await store_->RepeatFailedScans();
     }

@@ -135,8 +135,11 @@ class VolumeDevice {
   // False for an empty volume while it is being uploaded, or while the copies that it has given away are only spooled.
   virtual bool MayRemove(VolumeId /*volume*/) { return true; }
 
-  // Whether ListVolumes has found `volume` in the back end although the catalog does not call it stored.
+  // Whether a listing has found `volume` in the back end although the catalog does not call it stored.
   virtual bool IsUnrecovered(VolumeId /*volume*/) const { return false; }
+  virtual std::vector<VolumeId> ListUnrecoveredVolumes() const { return {}; }
+  // False if the catalogued `volume` is unrecovered, or is known to be missing or of another size.
+  virtual bool HasVolume(VolumeId /*volume*/) const { return true; }
   // Passes the copies in the index of such a volume to `visitor`. Returns false if the volume must be scanned instead.
   using IndexVisitor = Function<void(std::vector<CatalogEntry> copies, WallTime upload_time)>;
   virtual Task<Result<bool>> ReadIndex(VolumeId /*volume*/, IndexVisitor /*visitor*/) { co_return false; }

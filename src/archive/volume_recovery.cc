@@ -62,6 +62,10 @@ Task<> VolumeRecovery::RepeatFailedScans() {
     if ((co_await ScanVolumes()).ok()) spdlog::info("the volumes have been listed");
     co_return;
   }
+  for (const VolumeId volume : device_.ListUnrecoveredVolumes()) {
+    if (scan_errors_.try_emplace(volume, pb::UNAVAILABLE, "the back end has listed it only now").second)
+      catalog_.SetVolumeOpen(volume, true);
+  }
   for (const auto& [volume, error] : std::map(scan_errors_)) {
     if (!(co_await ScanVolume(volume)).ok()) continue;
     spdlog::info("volume {:#x} has been scanned", volume);
@@ -126,9 +130,10 @@ void VolumeRecovery::RecoverIndexedCopies(std::vector<CatalogEntry> copies, Wall
     if (!existing) return false;
     if (copy.record.is_bad() || !HaveSameContent(*existing, copy.record)) return true;
     if (existing->is_bad() || existing->volume() == copy.record.volume()) return false;
+    // An old catalog may name a volume that a repack has erased since.
+    if (!device_.HasVolume(existing->volume())) return false;
     const pb::VolumeRecord volume = *catalog_.FindVolume(existing->volume());
-    return volume.has_stored() ? volume.stored().upload_time() > upload_time
-                               : !device_.IsUnrecovered(existing->volume());
+    return !volume.has_stored() || volume.stored().upload_time() > upload_time;
   });
   catalog_.PutCopies(copies);
 }
@@ -138,6 +143,13 @@ Status VolumeRecovery::GetScanError(VolumeId volume) const {
   const auto error = scan_errors_.find(volume);
   if (error == scan_errors_.end()) return {};
   return {pb::IO_ERROR, fmt::format("the node could not scan it at its start: {}", error->second.message())};
+}
+
+Status VolumeRecovery::GetFirstScanError() const {
+  FIRN_RETURN_IF_ERROR(listing_error_);
+  if (scan_errors_.empty()) return {};
+  const auto& [volume, error] = *scan_errors_.begin();
+  return {pb::UNAVAILABLE, fmt::format("the node does not know the copies in volume {}: {}", volume, error.message())};
 }
 
 bool VolumeRecovery::IdentifyCopy(pb::CopyRecord& record) const {

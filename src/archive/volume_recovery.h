@@ -26,8 +26,10 @@ class VolumeRecovery {
 
   // An error if `volume` could not be read. It then stays open, so that it is kept until a scan succeeds.
   Status GetScanError(VolumeId volume) const;
-  bool HasScanErrors() const { return !scan_errors_.empty() || !listing_error_.ok(); }
-  // May find further unidentified ranges.
+  bool HasScanErrors() const { return !GetFirstScanError().ok(); }
+  // An error while the catalog may lack the copies of any volume.
+  Status GetFirstScanError() const;
+  // Also scans the volumes that the device has found since the start. May find further unidentified ranges.
   Task<> RepeatFailedScans();
 
   bool HasUnidentifiedRanges() const { return !damaged_volumes_.empty(); }

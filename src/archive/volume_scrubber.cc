@@ -48,10 +48,11 @@ Task<> VolumeScrubber::RunPasses() {
         co_await WaitForIdleDrives();
         start = GetNow();
         const Status status = co_await ScrubVolume(*volume, Selection::kAllCopies, cursor);
-        if (status.ok()) break;
+        if (status.ok()) RecordVerification(*volume);
+        // A volume whose recall never succeeds must not stop the pass.
+        if (status.ok() || (status.code() == pb::UNAVAILABLE && store_.GetUnreadableVolumes().contains(*volume))) break;
         if (status.code() == pb::UNAVAILABLE) co_await Sleep(kRepairRetryDelay);
       }
-      RecordVerification(*volume);
       catalog.SetScrubCursor(*volume);
       co_await Sleep(kPauseFactor * (GetNow() - start));
     }

@@ -56,7 +56,8 @@ Task<> VolumeWatcher::RunPasses() {
 }
 
 Task<Status> VolumeWatcher::CheckAllVolumes() {
-  FIRN_CO_RETURN_IF_ERROR(co_await store_.GetDevice().RefreshSizes());
+  // The error may concern one volume, and must not hide the loss of another.
+  const Status refresh_error = co_await store_.GetDevice().RefreshSizes();
   for (VolumeId cursor = 0;;) {
     std::vector<Task<Status>> checks;
     for (VolumeEntry& volume : store_.GetCatalog().ListVolumes(cursor, kVolumesPerPage)) {
@@ -64,7 +65,7 @@ Task<Status> VolumeWatcher::CheckAllVolumes() {
       cursor = volume.id;
       checks.push_back(CheckVolume(std::move(volume)));
     }
-    if (checks.empty()) co_return store_.GetRecovery().GetListingError();
+    if (checks.empty()) co_return refresh_error.ok() ? store_.GetRecovery().GetListingError() : refresh_error;
     for (const Status& status : co_await WhenAll(std::move(checks))) FIRN_CO_RETURN_IF_ERROR(status);
     co_await Sleep(kPagePause);
   }

@@ -119,7 +119,8 @@ Status ClusterOperator::AddNode(const NodeConfig& node) {
   *request.mutable_add_node() = ToMapNode(node);
   FIRN_RETURN_IF_ERROR(ChangeCluster(request));
 
-  const NodeConfig added = ToNodeConfig(*FindNodeByName(*GetMap(), node.name));
+  NodeConfig added = ToNodeConfig(*FindNodeByName(*GetMap(), node.name));
+  added.archive = node.archive;  // The map does not have it.
   if (FindNode(config_, added.id) != nullptr) return {};
   FIRN_RETURN_IF_ERROR(IssueHolderCertificate(files_, config_, added));
   return EditConfigFile([&added](const std::string& text) { return text + FormatNodeTable(added); });

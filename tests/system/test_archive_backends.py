@@ -11,7 +11,7 @@ import subprocess
 import pytest
 
 import test_restore_races as races
-from support.archive_nodes import move_to_tmpfs, remove_catalog, run_node_command
+from support.archive_nodes import add_archive_node, move_to_tmpfs, remove_catalog, run_node_command
 from support.backends import EXAMPLE_SCRIPT, attach_backend, set_backend_keys, write_script
 from support.errors import get_errno
 from support.files import KIB, MIB, assert_same_bytes, create_tree, make_content, write_file
@@ -171,6 +171,17 @@ def test_slow_recalls_keep_no_space_from_other_restores(cluster, backend):
     assert cluster.wait_until_idle()["restores_completed"] == len(slow_paths) + 1
 
 
+def test_added_node_gets_the_back_end_and_replaces_one_in_an_outage(cluster, backend):
+    content = cluster.create_released_file("file", FILE_SIZE)
+    add_archive_node(cluster)
+    (backend.directory / "objects/archive-0").rename(backend.directory / "objects/unmounted")
+    run_node_command(cluster, "drain", "--wait", "archive-0")
+    cluster.wait_until_stored()
+    assert list_volume_objects(backend, "archive-2")
+    cluster.kill(cluster.get_process("archive-1"))
+    assert_same_bytes(call_within(30, (cluster.mounts[1] / "file").read_bytes), content)
+
+
 def test_fsck_reports_objects_that_have_just_been_lost(cluster, backend):
     cluster.create_released_file("file", FILE_SIZE)
     for name in NODE_NAMES:
@@ -195,6 +206,23 @@ def test_full_spool_delays_archives_and_fails_none(cluster, backend):
     cluster.run_firn("hsm", "restore", "-r", "--wait", mount / "tree")
     for path in paths:
         assert_same_bytes((mount / path).read_bytes(), make_content(path, MIB))
+
+
+@pytest.mark.cluster_options(archive_volume_size="1MiB")
+def test_slow_recalls_leave_space_for_archives(cluster, backend):
+    mount = cluster.mounts[0]
+    move_to_tmpfs(cluster, "archive-0", 32 * MIB)
+    paths = create_tree(cluster.mounts, "tree", 40, MIB)
+    cluster.archive_and_release(mount / "tree")
+    with backend.hold_downloads(*list_volume_objects(backend, "archive-0")):
+        cluster.kill(cluster.get_process("archive-1"))
+        cluster.run_firn("hsm", "restore", "-r", mount / "tree")
+        wait_until(lambda: get_archive_status(cluster)["pending_recalls"] >= len(paths), "the recalls")
+        with backend.hold_downloads(*list_volume_objects(backend, "archive-1")):
+            cluster.start_all()
+            write_file(mount / "new", 2 * MIB)
+            cluster.archive_and_release(mount / "new", timeout=60)
+    assert cluster.wait_until_idle(120)["restores_completed"] == len(paths)
 
 
 def test_nodes_restart_during_an_outage_and_refuse_another_store(cluster, backend):

@@ -11,6 +11,7 @@ namespace {
 
 // Longer than the interval at which a shard asks about the volumes of its queued restores.
 constexpr Duration kMinIdleTime = 3s;
+constexpr uint64_t kSpoolShareDivisor = 4;
 
 bool IsIdle(const LocalVolumes::Volume& volume, Duration min_idle_time) {
   return volume.reader_count == 0 && (!volume.last_use_time || GetNow() >= *volume.last_use_time + min_idle_time);
@@ -79,9 +80,14 @@ Task<Result<bool>> LocalVolumes::MakeSpace(uint64_t byte_count) {
   }
 }
 
-Task<> LocalVolumes::WaitForSpace(uint64_t byte_count) {
+Task<> LocalVolumes::WaitForSpace(uint64_t byte_count, Purpose purpose) {
   while (true) {
-    const Result<bool> has_space = co_await MakeSpace(byte_count);
+    const Result<DiskSpace> space = co_await files_.GetSpace();
+    const uint64_t capacity = space.ok() ? space->available_bytes + SumSizes(false) + SumSizes(true) : 0;
+    const uint64_t spool_share =
+        purpose == Purpose::kRecall && byte_count <= capacity / 2 ? capacity / kSpoolShareDivisor : 0;
+    const Result<bool> has_space =
+        co_await MakeSpace(byte_count + spool_share - std::min(spool_share, SumSizes(false)));
     if (has_space.ok() && *has_space) co_return;
     co_await Sleep(kBackgroundRetryDelay);
   }

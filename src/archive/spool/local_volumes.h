@@ -45,10 +45,12 @@ class LocalVolumes {
   // verification.
   Task<Result<bool>> HasSpoolSpace(uint64_t byte_count);
 
-  // Runs `download` once the disk has `byte_count` bytes for it.
+  enum class Purpose { kVerification, kRecall };
+
+  // Runs `download` once the disk has `byte_count` bytes for it. Concurrent recalls leave a part of it to the spool.
   template <typename T>
-  Task<T> RunWithSpace(uint64_t byte_count, Task<T> download) {
-    co_await WaitForSpace(byte_count);
+  Task<T> RunWithSpace(uint64_t byte_count, Purpose purpose, Task<T> download) {
+    co_await WaitForSpace(byte_count, purpose);
     reserved_bytes_ += byte_count;
     const absl::Cleanup release = [&] { reserved_bytes_ -= byte_count; };
     co_return co_await download;
@@ -57,7 +59,7 @@ class LocalVolumes {
  private:
   // Evicts idle volumes as needed.
   Task<Result<bool>> MakeSpace(uint64_t byte_count);
-  Task<> WaitForSpace(uint64_t byte_count);
+  Task<> WaitForSpace(uint64_t byte_count, Purpose purpose);
   // The least recently used cached volume that has been idle for `min_idle_time`, or 0.
   VolumeId FindIdleVolume(Duration min_idle_time) const;
   Task<> RunEviction();

@@ -17,6 +17,9 @@ constexpr Duration kRequestLifetime = 1min;
 // Background work looks for its volume only every few seconds, and must find it before its eviction.
 constexpr Duration kBackgroundGraceTime = 30s;
 constexpr Duration kMaxRetryDelay = 10s;
+// A volume is unreadable once both are reached.
+constexpr int kMinMediumFailureCount = 3;
+constexpr Duration kMinMediumFailureTime = 30s;
 
 Task<bool> HasDigest(std::optional<FileDigest> digest, const RemoteStore::Download& file) {
   co_return file.digest == digest;
@@ -35,6 +38,7 @@ RecallQueue::RecallQueue(RemoteStore& remote, TransferDirectory& transfers, Loca
       install_(std::move(install)),
       downloads_(kMaxDownloadCount) {
   tasks_.Spawn(DropEndedRecalls());
+  tasks_.Spawn(transfers_.RunCleanup());
 }
 
 void RecallQueue::Start(VolumeId volume, bool is_background) {
@@ -52,7 +56,15 @@ void RecallQueue::Start(VolumeId volume, bool is_background) {
   recall.task.Spawn(RunRecall(volume, recall));
 }
 
-void RecallQueue::Cancel(VolumeId volume) { recalls_.erase(volume); }
+void RecallQueue::Cancel(VolumeId volume) {
+  recalls_.erase(volume);
+  medium_errors_.erase(volume);
+}
+
+Status RecallQueue::GetMediumError(VolumeId volume) const {
+  const auto error = medium_errors_.find(volume);
+  return error == medium_errors_.end() ? Status() : error->second;
+}
 
 pb::RecallState RecallQueue::GetState(VolumeId volume) const {
   const auto entry = recalls_.find(volume);
@@ -69,8 +81,12 @@ void RecallQueue::FillStatus(pb::ArchiveNodeStatus& status) const {
 }
 
 Task<> RecallQueue::RunRecall(VolumeId volume, Recall& recall) {
-  for (Duration delay = kForegroundRetryDelay; GetNow() < recall.request_time + kRequestLifetime;
-       delay = std::min(2 * delay, kMaxRetryDelay)) {
+  // The restore may end with the other copy, but the node must still learn whether its own is readable.
+  const auto is_needed = [&] {
+    return GetNow() < recall.request_time + kRequestLifetime ||
+           (recall.medium_failure_count > 0 && !medium_errors_.contains(volume));
+  };
+  for (Duration delay = kForegroundRetryDelay; is_needed(); delay = std::min(2 * delay, kMaxRetryDelay)) {
     const Status status = co_await RecallVolume(volume);
     if (status.ok()) break;
     if (recall.error.ok()) spdlog::error("cannot recall volume {:#x}: {}", volume, status.message());
@@ -89,7 +105,8 @@ Task<Status> RecallQueue::RecallVolume(VolumeId volume) {
   FIRN_CO_RETURN_IF_ERROR(size);
   if (const Status status = co_await remote_.GetBackend().Prepare(name); status.code() != pb::NOT_FOUND)
     FIRN_CO_RETURN_IF_ERROR(status);
-  co_return co_await downloads_.Run(local_.RunWithSpace(*size, DownloadVolume(volume, stored)));
+  co_return co_await downloads_.Run(
+      local_.RunWithSpace(*size, LocalVolumes::Purpose::kRecall, DownloadVolume(volume, stored)));
 }
 
 Task<Status> RecallQueue::DownloadVolume(VolumeId volume, std::optional<pb::StoredVolume> stored) {
@@ -97,6 +114,12 @@ Task<Status> RecallQueue::DownloadVolume(VolumeId volume, std::optional<pb::Stor
       stored ? std::optional(FileDigest{stored->size(), stored->checksum()}) : std::nullopt;
   const Result<RemoteStore::Download> download =
       co_await remote_.DownloadObject(GetVolumeObjectName(volume), std::bind_front(&HasDigest, expected_digest));
+  if (download.ok() || download.code() == pb::NOT_FOUND) {
+    medium_errors_.erase(volume);
+    recalls_.at(volume).medium_failure_count = 0;
+  } else if (stored) {
+    co_await RecordFailedDownload(volume, download.status());
+  }
   if (download.code() == pb::NOT_FOUND && stored) {
     presence_.RecordSize(volume, 0);
     co_return Status();
@@ -120,6 +143,17 @@ Task<Status> RecallQueue::DownloadVolume(VolumeId volume, std::optional<pb::Stor
   state.last_use_time = GetNow() + (recalls_.at(volume).is_background ? kBackgroundGraceTime : 0s);
   ++completed_count_;
   co_return Status();
+}
+
+Task<> RecallQueue::RecordFailedDownload(VolumeId volume, Status error) {
+  const bool is_backend_working = (co_await remote_.CheckIdentityContent()).ok();
+  Recall& recall = recalls_.at(volume);
+  if (recall.medium_failure_count == 0) recall.first_medium_failure_time = GetNow();
+  recall.medium_failure_count = is_backend_working ? recall.medium_failure_count + 1 : 0;
+  if (recall.medium_failure_count >= kMinMediumFailureCount &&
+      GetNow() >= recall.first_medium_failure_time + kMinMediumFailureTime) {
+    medium_errors_[volume] = Status(pb::IO_ERROR, error.message());
+  }
 }
 
 // A task cannot destroy the scope that runs it.

@@ -24,6 +24,9 @@ class RecallQueue {
   void Cancel(VolumeId volume);
   // Of a volume that is not on the disk.
   pb::RecallState GetState(VolumeId volume) const;
+  // IO_ERROR from the time at which the downloads of `volume` keep failing while the back end works, until one
+  // succeeds.
+  Status GetMediumError(VolumeId volume) const;
 
   void FillStatus(pb::ArchiveNodeStatus& status) const;
 
@@ -33,12 +36,16 @@ class RecallQueue {
     TimePoint request_time;
     bool is_background = false;
     Status error;
+    // Of the consecutive downloads that have failed although the back end worked.
+    int medium_failure_count = 0;
+    TimePoint first_medium_failure_time;
     TaskScope task;
   };
 
   Task<> RunRecall(VolumeId volume, Recall& recall);
   Task<Status> RecallVolume(VolumeId volume);
   Task<Status> DownloadVolume(VolumeId volume, std::optional<pb::StoredVolume> stored);
+  Task<> RecordFailedDownload(VolumeId volume, Status error);
   Task<> DropEndedRecalls();
 
   RemoteStore& remote_;
@@ -51,6 +58,7 @@ class RecallQueue {
   ConcurrencyLimit downloads_;
   uint64_t completed_count_ = 0;
   Notifier recall_ended_;
+  std::map<VolumeId, Status> medium_errors_;
   std::map<VolumeId, Recall> recalls_;
   TaskScope tasks_;
 };

@@ -99,12 +99,14 @@ Task<Result<RemoteStore::Listing>> RemoteStore::List() {
   co_return listing;
 }
 
-Task<Result<uint64_t>> RemoteStore::GetSize(std::string name, std::optional<uint64_t> expected_size) {
+Task<Result<uint64_t>> RemoteStore::GetSize(std::string name, std::optional<uint64_t> expected_size,
+                                            Function<void()> on_unexpected_size) {
   for (std::optional<uint64_t> previous_size;;) {
     const Result<uint64_t> answer = co_await backend_->GetSize(name);
     if (!answer.ok() && answer.code() != pb::NOT_FOUND) co_return MakeUnavailable(answer.status());
     const uint64_t size = answer.ok() ? *answer : 0;
     if (size == expected_size) co_return size;
+    on_unexpected_size();
     FIRN_CO_RETURN_IF_ERROR(co_await CheckIdentity());
     if (size == previous_size) co_return size;
     if (previous_size) co_return MakeUnavailable(fmt::format("the size of {} changes", name));
@@ -145,10 +147,11 @@ Task<Status> RemoteStore::Verify(std::string name, FileDigest digest) {
 
 Task<Result<RemoteStore::Download>> RemoteStore::DownloadOnce(std::string name) {
   const std::string path = transfers_.MakePath();
+  const std::shared_ptr<void> guard = transfers_.GuardFile(path);
   const Status status = co_await backend_->Get(std::move(name), path);
   const Result<FileDigest> digest =
       status.ok() ? co_await ComputeFileDigest(transfers_.GetDisk(), path) : Result<FileDigest>(status);
-  if (digest.ok()) co_return Download{path, *digest};
+  if (digest.ok()) co_return Download{path, *digest, guard};
   co_await transfers_.RemoveFile(path);
   co_return digest.status();
 }
@@ -185,10 +188,14 @@ Task<Status> RemoteStore::ConfirmDownload(std::string name, FileDigest digest) {
   FIRN_CO_RETURN_IF_ERROR(size);
   if (*size != digest.size)
     co_return MakeUnavailable(fmt::format("got {} bytes of {}, which has {}", digest.size, name, *size));
+  co_return co_await CheckIdentityContent();
+}
+
+Task<Status> RemoteStore::CheckIdentityContent() {
   const Result<FileDigest> identity = co_await DownloadDigest(identity_name_);
   FIRN_CO_RETURN_IF_ERROR(MakeUnavailable(identity.status()));
   if (*identity == FileDigest{identity_content_.size(), ComputeHash(identity_content_)}) co_return Status();
-  co_return MakeUnavailable(fmt::format("the back end returns wrong bytes for {} and for {}", name, identity_name_));
+  co_return MakeUnavailable(fmt::format("the back end returns wrong bytes for {}", identity_name_));
 }
 
 // The index goes first, because one without its volume would stand for lost copies.

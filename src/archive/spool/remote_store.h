@@ -27,6 +27,7 @@ class RemoteStore {
   struct Download {
     std::string path;  // In the transfer directory. The caller removes or renames it.
     FileDigest digest;
+    std::shared_ptr<void> guard;  // Of `path`.
   };
 
   // `owner` is unique among the nodes of all clusters.
@@ -38,10 +39,13 @@ class RemoteStore {
   // Fails with INVALID_ARGUMENT.
   Task<Status> Claim(bool may_be_empty);
   Task<Status> CheckIdentity();
+  // Succeeds if a download returns the right bytes of the identity object.
+  Task<Status> CheckIdentityContent();
 
   Task<Result<Listing>> List();
-  // 0 if the object is absent.
-  Task<Result<uint64_t>> GetSize(std::string name, std::optional<uint64_t> expected_size);
+  // 0 if the object is absent. Calls `on_unexpected_size` before it checks any other answer than `expected_size`.
+  Task<Result<uint64_t>> GetSize(
+      std::string name, std::optional<uint64_t> expected_size, Function<void()> on_unexpected_size = [] {});
   // Succeeds once the back end has shown that it has the bytes of `path`, which have `digest`.
   Task<Status> Upload(std::string path, FileDigest digest, std::string name, VolumeBackend::ObjectKind kind);
   Task<Status> Verify(std::string name, FileDigest digest);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <limits>
+#include <ranges>
+#include <tuple>
 
 #include <spdlog/spdlog.h>
 
@@ -157,15 +159,26 @@ Task<Status> SpooledDevice::ListLocalVolumes() {
   co_return Status();
 }
 
-Task<Result<std::vector<VolumeId>>> SpooledDevice::ListVolumes() {
-  FIRN_CO_RETURN_IF_ERROR(co_await ListLocalVolumes());
-  const Result<RemoteStore::Listing> listing = co_await remote_.List();
-  FIRN_CO_RETURN_IF_ERROR(listing);
-  for (const auto& [volumes, is_index] : {std::pair(&listing->volumes, false), std::pair(&listing->indexes, true)}) {
+Task<> SpooledDevice::AddUnrecoveredVolumes(const RemoteStore::Listing& listing,
+                                            Function<bool(VolumeId)> is_unrecovered) {
+  for (const auto& [volumes, is_index] : {std::pair(&listing.indexes, true), std::pair(&listing.volumes, false)}) {
     for (size_t index = 0; index < volumes->size(); ++index) {
-      if (!GetRecord((*volumes)[index]).has_stored()) unrecovered_volumes_[(*volumes)[index]] = is_index;
+      if (is_unrecovered((*volumes)[index])) unrecovered_volumes_[(*volumes)[index]] |= is_index;
       if (index % kMaxBatchSize == 0) co_await Sleep(0s);
     }
+  }
+}
+
+Task<Result<std::vector<VolumeId>>> SpooledDevice::ListVolumes() {
+  FIRN_CO_RETURN_IF_ERROR(co_await ListLocalVolumes());
+  const TimePoint start = GetNow();
+  // If the catalog may be empty or old, an absence from the listing must repeat like any other.
+  for (int count = 0; count < 2; ++count) {
+    const Result<RemoteStore::Listing> listing = co_await remote_.List();
+    FIRN_CO_RETURN_IF_ERROR(listing);
+    co_await AddUnrecoveredVolumes(*listing, [this](VolumeId volume) { return !GetRecord(volume).has_stored(); });
+    if (unrecovered_volumes_.empty() && catalog_.HasStoredVolumes()) break;
+    if (count > 0) std::ignore = co_await presence_.CheckAllVolumes(listing, start);  // For HasVolume.
   }
   // The disk has the whole of a volume whose upload has not ended.
   std::erase_if(unrecovered_volumes_,
@@ -178,6 +191,17 @@ Task<Result<std::vector<VolumeId>>> SpooledDevice::ListVolumes() {
 }
 
 bool SpooledDevice::IsUnrecovered(VolumeId volume) const { return unrecovered_volumes_.contains(volume); }
+
+std::vector<VolumeId> SpooledDevice::ListUnrecoveredVolumes() const {
+  const auto volumes = std::views::keys(unrecovered_volumes_);
+  return {volumes.begin(), volumes.end()};
+}
+
+bool SpooledDevice::HasVolume(VolumeId volume) const {
+  const pb::VolumeRecord record = GetRecord(volume);
+  if (record.has_stored()) return !record.stored().has_damaged_size();
+  return !IsUnrecovered(volume) && local_.GetAll().contains(volume);
+}
 
 // The index overrules a local file, which may be an older state of the volume from a disk that was rolled back.
 Task<Result<bool>> SpooledDevice::ApplyIndex(VolumeId volume, std::string path, const pb::StoredVolume& stored,
@@ -232,13 +256,25 @@ Task<Result<uint64_t>> SpooledDevice::GetSize(VolumeId volume) {
     if (size.ok() && *size == 0 && !was_listed) co_return MakeOfflineError(volume);
     if (!GetRecord(volume).has_stored()) co_return size;  // Otherwise its upload has ended, and its file may be gone.
   }
+  FIRN_CO_RETURN_IF_ERROR(recalls_.GetMediumError(volume));
   const pb::StoredVolume stored = GetRecord(volume).stored();
   co_return stored.has_damaged_size() ? stored.damaged_size() : stored.size();
 }
 
 Task<Status> SpooledDevice::RefreshSizes() {
   FIRN_CO_RETURN_IF_ERROR(co_await files_->RefreshSizes());
-  co_return co_await presence_.CheckAllVolumes();
+  removed_volumes_.clear();
+  const TimePoint start = GetNow();
+  const Result<RemoteStore::Listing> listing = co_await remote_.List();
+  // The listings at the start may have been incomplete, or those of a bare mount point.
+  if (listing.ok() && is_backend_listed_) {
+    co_await AddUnrecoveredVolumes(*listing, [this](VolumeId volume) {
+      if (local_.Find(volume) != nullptr || removed_volumes_.contains(volume)) return false;
+      const std::optional<pb::VolumeRecord> record = catalog_.FindVolume(volume);
+      return !record || (!record->has_stored() && record->copy_count() > 0);
+    });
+  }
+  co_return co_await presence_.CheckAllVolumes(listing, start);
 }
 
 Task<Status> SpooledDevice::CheckWritable() {
@@ -335,6 +371,7 @@ Task<std::map<VolumeId, Status>> SpooledDevice::Remove(std::vector<VolumeId> vol
   for (size_t index = 0; index < remote_volumes.size(); ++index) {
     const Status& status = identity_error.ok() ? results[index] : identity_error;
     if (!status.ok()) errors.emplace(remote_volumes[index], status);
+    removed_volumes_.insert(remote_volumes[index]);
   }
   co_return errors;
 }

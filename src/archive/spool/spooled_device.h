@@ -52,6 +52,8 @@ class SpooledDevice final : public VolumeDevice {
   void StartRecall(VolumeId volume, bool is_background) override;
   bool MayRemove(VolumeId volume) override;
   bool IsUnrecovered(VolumeId volume) const override;
+  std::vector<VolumeId> ListUnrecoveredVolumes() const override;
+  bool HasVolume(VolumeId volume) const override;
   Task<Result<bool>> ReadIndex(VolumeId volume, IndexVisitor visitor) override;
 
  private:
@@ -59,6 +61,8 @@ class SpooledDevice final : public VolumeDevice {
 
   pb::VolumeRecord GetRecord(VolumeId volume) const { return catalog_.FindVolume(volume).value_or(pb::VolumeRecord()); }
   Task<Status> ListLocalVolumes();
+  // Adds those volumes of `listing` to unrecovered_volumes_ for which `is_unrecovered` holds.
+  Task<> AddUnrecoveredVolumes(const RemoteStore::Listing& listing, Function<bool(VolumeId)> is_unrecovered);
   // Returns false if the back end does not have the volume that the index at `path` describes, and the disk has a file.
   Task<Result<bool>> ApplyIndex(VolumeId volume, std::string path, const pb::StoredVolume& stored,
                                 IndexVisitor& visitor);
@@ -80,6 +84,7 @@ class SpooledDevice final : public VolumeDevice {
   bool is_backend_listed_ = false;
   // Those that the back end has, that the catalog does not call stored, and that VolumeRecovery has not read yet.
   std::map<VolumeId, bool /*has an index*/> unrecovered_volumes_;
+  std::set<VolumeId> removed_volumes_;  // Since the start of the last listing, which may still have them.
   // For a repacked volume: the spooled volumes below this sequence number may have its copies.
   std::map<VolumeId, uint64_t> removal_barriers_;
 };

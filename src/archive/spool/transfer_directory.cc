@@ -5,11 +5,13 @@
 #include "common/checksum.h"
 #include "common/limits.h"
 #include "io/event_loop.h"
+#include "io/notifier.h"
 
 namespace firn {
 namespace {
 
 constexpr uint64_t kPieceSize = 1 * kMiB;
+constexpr Duration kCleanupDelay = 2s;  // A cancelled call of the back end may create its file until it notices.
 
 }  // namespace
 
@@ -47,5 +49,17 @@ Task<Result<std::string>> TransferDirectory::CreateFile(std::string content) {
 }
 
 Task<> TransferDirectory::RemoveFile(std::string path) { std::ignore = co_await disk_.RemoveFile(std::move(path)); }
+
+std::shared_ptr<void> TransferDirectory::GuardFile(std::string path) {
+  return {nullptr, [this, path = std::move(path)](void* /*unused*/) { unguarded_paths_.push_back(path); }};
+}
+
+Task<> TransferDirectory::RunCleanup() {
+  while (true) {
+    std::vector<std::string> paths = std::exchange(unguarded_paths_, {});
+    co_await Sleep(kCleanupDelay);
+    for (std::string& path : paths) co_await RemoveFile(std::move(path));
+  }
+}
 
 }  // namespace firn

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <memory>
 #include <string>
+#include <vector>
 
 #include "io/disk.h"
 
@@ -32,9 +34,15 @@ class TransferDirectory {
   // Ignores errors. The next Reset tries again.
   Task<> RemoveFile(std::string path);
 
+  // For a task that may be cancelled. Once the last copy of the result is destroyed, RunCleanup removes `path`.
+  std::shared_ptr<void> GuardFile(std::string path);
+  // Never returns.
+  Task<> RunCleanup();
+
  private:
   Disk& disk_;
   const std::string path_;
+  std::vector<std::string> unguarded_paths_;
 };
 
 }  // namespace firn

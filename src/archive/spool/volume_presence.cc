@@ -22,23 +22,22 @@ bool IsRecent(std::optional<TimePoint> time) { return time && GetNow() < *time +
 VolumePresence::VolumePresence(RemoteStore& remote, LocalVolumes& local, Catalog& catalog)
     : remote_(remote), local_(local), catalog_(catalog), calls_(kMaxConcurrentCallCount) {}
 
-Task<Status> VolumePresence::CheckAllVolumes() {
-  const TimePoint start = GetNow();
-  error_ = co_await CompareListing();
-  listing_time_ = error_.ok() ? std::optional(start) : std::nullopt;
+Task<Status> VolumePresence::CheckAllVolumes(const Result<RemoteStore::Listing>& listing,
+                                             TimePoint listing_start_time) {
+  error_ = listing.ok() ? co_await CompareListing(*listing) : listing.status();
+  listing_time_ = error_.ok() ? std::optional(listing_start_time) : std::nullopt;
   co_return error_;
 }
 
-Task<Status> VolumePresence::CompareListing() {
-  const Result<RemoteStore::Listing> listing = co_await remote_.List();
-  FIRN_CO_RETURN_IF_ERROR(listing);
+Task<Status> VolumePresence::CompareListing(const RemoteStore::Listing& listing) {
+  Status error;
   int sample_count = 0;
   for (std::vector<VolumeEntry> page = catalog_.ListVolumes(0, kVolumesPerPage); !page.empty();
        page = catalog_.ListVolumes(page.back().id, kVolumesPerPage)) {
     std::vector<Task<Status>> queries;
     for (const auto& [volume, record] : page) {
       if (!record.has_stored() || record.copy_count() == 0) continue;
-      const bool is_listed = std::ranges::binary_search(listing->volumes, volume);
+      const bool is_listed = std::ranges::binary_search(listing.volumes, volume);
       const bool is_known_lost = record.stored().has_damaged_size() && record.stored().damaged_size() == 0;
       const bool is_sampled = sample_count < kSampleSize && volume > sample_cursor_;
       if (is_sampled) {
@@ -48,19 +47,24 @@ Task<Status> VolumePresence::CompareListing() {
       if (is_sampled || (is_listed ? record.stored().has_damaged_size() : !is_known_lost))
         queries.push_back(calls_.Run(QuerySize(volume)));
     }
-    for (const Status& status : co_await WhenAll(std::move(queries))) FIRN_CO_RETURN_IF_ERROR(status);
+    for (const Status& status : co_await WhenAll(std::move(queries))) {
+      if (error.ok()) error = status;
+    }
     if (IsImportedVolume(page.back().id)) break;
     co_await Sleep(kPagePause);
   }
   if (sample_count < kSampleSize) sample_cursor_ = 0;
-  co_return Status();
+  co_return error;
 }
 
 Task<Status> VolumePresence::QuerySize(VolumeId volume) {
   const pb::VolumeRecord record = catalog_.FindVolume(volume).value_or(pb::VolumeRecord());
   if (!record.has_stored()) co_return Status();
-  const Result<uint64_t> size = co_await remote_.GetSize(GetVolumeObjectName(volume), record.stored().size());
+  const Result<uint64_t> size = co_await remote_.GetSize(GetVolumeObjectName(volume), record.stored().size(), [&] {
+    if (!record.stored().has_damaged_size()) suspect_volumes_.insert(volume);
+  });
   FIRN_CO_RETURN_IF_ERROR(size);
+  suspect_volumes_.erase(volume);
   // The volume may have been uploaded again meanwhile.
   if (catalog_.FindVolume(volume).value_or(pb::VolumeRecord()).stored().upload_time() == record.stored().upload_time())
     RecordSize(volume, *size);
@@ -99,7 +103,7 @@ Task<std::map<VolumeId, Status>> VolumePresence::ConfirmVolumes(std::set<VolumeI
     const Query& query = queries_[volume];
     if (!query.error.ok()) {
       errors.emplace(volume, query.error);
-    } else if (!IsRecent(query.answer_time) && !IsRecent(listing_time_)) {
+    } else if (suspect_volumes_.contains(volume) || (!IsRecent(query.answer_time) && !IsRecent(listing_time_))) {
       errors.emplace(volume, Status(pb::UNAVAILABLE, "the back end has not answered yet"));
     }
   }

@@ -14,13 +14,13 @@ class VolumePresence {
  public:
   VolumePresence(RemoteStore& remote, LocalVolumes& local, Catalog& catalog);
 
-  // Lists the back end, and asks for the sizes of the missing volumes, the damaged ones and a few others.
-  Task<Status> CheckAllVolumes();
+  // Asks for the sizes of the volumes that `listing` lacks, the damaged ones and a few others.
+  Task<Status> CheckAllVolumes(const Result<RemoteStore::Listing>& listing, TimePoint listing_start_time);
   // Why the last such check has failed.
   const Status& GetError() const { return error_; }
 
   // Asks for the sizes of the stored ones among `volumes`. An answer that takes longer than a release can wait is
-  // replaced by a recent one. Returns the errors of those without either.
+  // replaced by a recent one, unless the volume is suspect. Returns the errors of those without either.
   Task<std::map<VolumeId, Status>> ConfirmVolumes(std::set<VolumeId> volumes);
 
   // `size` comes from RemoteStore. A lost volume that is still cached is spooled again.
@@ -33,7 +33,7 @@ class VolumePresence {
     Status error;
   };
 
-  Task<Status> CompareListing();
+  Task<Status> CompareListing(const RemoteStore::Listing& listing);
   Task<Status> QuerySize(VolumeId volume);
   Task<> RunQuery(VolumeId volume);
 
@@ -45,6 +45,7 @@ class VolumePresence {
   std::optional<TimePoint> listing_time_;  // The start of the last successful check of all volumes.
   VolumeId sample_cursor_ = 0;
   std::map<VolumeId, Query> queries_;
+  std::set<VolumeId> suspect_volumes_;  // The back end has given a new size or absence, and has not repeated it yet.
   Notifier query_ended_;
   TaskScope tasks_;
 };

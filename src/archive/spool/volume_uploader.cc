@@ -102,7 +102,7 @@ Task<Status> VolumeUploader::StoreObject(std::string path, FileDigest digest, st
   RemoteStore& remote = device_.GetRemoteStore();
   FIRN_CO_RETURN_IF_ERROR(co_await remote.Upload(std::move(path), digest, name, kind));
   co_return co_await local_.RunWithSpace(remote.GetBackend().VerifiesUploads() ? 0 : digest.size,
-                                         remote.Verify(name, digest));
+                                         LocalVolumes::Purpose::kVerification, remote.Verify(name, digest));
 }
 
 Task<Status> VolumeUploader::WriteIndex(VolumeId volume, const pb::StoredVolume& stored, std::string path) {

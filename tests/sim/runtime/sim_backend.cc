@@ -1,5 +1,7 @@
 #include "sim/runtime/sim_backend.h"
 
+#include <tuple>
+
 #include "common/limits.h"
 #include "io/notifier.h"
 
@@ -26,7 +28,9 @@ class SimObjectStore::Backend final : public VolumeBackend {
 
   Task<Status> Get(std::string name, std::string path) override {
     const bool is_volume = name.ends_with(".volume");
+    if (conditions_.held_names.contains(name)) std::ignore = co_await disk_.OpenFile(path, Disk::OpenMode::kCreate);
     while (conditions_.held_names.contains(name)) co_await Sleep(1s);
+    if (conditions_.unreadable_names.contains(name)) co_return Status(pb::IO_ERROR, "injected media error");
     FIRN_CO_RETURN_IF_ERROR(co_await StartCall(is_volume ? conditions_.recall_latency : conditions_.latency));
     const std::string* object = FindObject(name);
     if (object == nullptr || random_.Draw(conditions_.false_absence_probability)) co_return Status(pb::NOT_FOUND, name);
@@ -40,6 +44,7 @@ class SimObjectStore::Backend final : public VolumeBackend {
 
   Task<Result<uint64_t>> GetSize(std::string name) override {
     FIRN_CO_RETURN_IF_ERROR(co_await StartCall(conditions_.latency));
+    if (conditions_.unknown_names.contains(name)) co_return Status(pb::IO_ERROR, "injected media error");
     const std::string* object = FindObject(name);
     if (object == nullptr) co_return Status(pb::NOT_FOUND, name);
     co_return object->size();
@@ -47,7 +52,9 @@ class SimObjectStore::Backend final : public VolumeBackend {
 
   Task<Status> List(Function<void(std::string_view name)> visitor) override {
     FIRN_CO_RETURN_IF_ERROR(co_await StartCall(conditions_.latency));
+    const bool is_empty = store_.conditions_.empty_listing_count-- > 0;
     for (const auto& [name, content] : store_.objects_) {
+      if (is_empty && name.find('.') != name.npos) continue;
       if (!conditions_.looks_empty && !random_.Draw(conditions_.false_absence_probability)) visitor(name);
     }
     co_return DrawError();

@@ -14,8 +14,11 @@ namespace firn::sim {
 struct BackendConditions {
   // A call takes between half of its latency and all of it.
   Duration latency = 5ms;
-  Duration recall_latency = 20ms;    // Of a volume's Get.
-  std::set<std::string> held_names;  // Their Get waits for as long as they are listed.
+  Duration recall_latency = 20ms;          // Of a volume's Get.
+  std::set<std::string> held_names;        // Their Get waits for as long as they are listed.
+  std::set<std::string> unreadable_names;  // Their Get fails, as on a damaged cartridge.
+  std::set<std::string> unknown_names;     // Their GetSize fails.
+  int empty_listing_count = 0;             // This many further listings omit all volumes and indexes.
 
   bool is_down = false;
   bool looks_empty = false;               // As a bare mount point: no object exists, and a Put succeeds and is lost.

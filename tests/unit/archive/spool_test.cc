@@ -37,6 +37,16 @@ class SpoolTest : public testing::Test, public ArchiveCluster {
     }
   }
 
+  Result<pb::ListCopiesResponse> ListCopies() {
+    return world.Run(ArchiveClient::Create(world.GetNetwork(), config)->ListCopies(kFirstNode, {}, 1s));
+  }
+
+  void RetireVolumeOf(uint64_t number) {
+    pb::RepackVolumesRequest request;
+    request.set_retired_volume(GetLocation(kFirstNode, number).volume());
+    ASSERT_TRUE(world.Run(CallNode(world.GetNetwork(), {kFirstNode}, methods::kRepackVolumes, request, 1s)).ok());
+  }
+
   void ExpectNoBadCopies() {
     for (NodeId node : {kFirstNode, kSecondNode}) EXPECT_EQ(GetNodeStatus(node).bad_copies_found(), 0);
   }
@@ -154,15 +164,109 @@ TEST_F(SpoolTest, RetiredVolumeIsRemovedOnlyOnceItsCopiesAreStoredAgain) {
   const std::string name = GetObjectName(1);
   ASSERT_EQ(RecallAndRead(1), pb::OK);
   GetStore().GetConditions().corrupt_transfer_probability = 1;
-  pb::RepackVolumesRequest request;
-  request.set_retired_volume(GetLocation(kFirstNode, 1).volume());
-  ASSERT_TRUE(world.Run(CallNode(world.GetNetwork(), {kFirstNode}, methods::kRepackVolumes, request, 1s)).ok());
+  RetireVolumeOf(1);
   world.RunFor(2min);
   ASSERT_NE(GetObjectName(1), name);
   EXPECT_TRUE(GetStore().GetObjects().contains(name));
   GetStore().GetConditions() = {};
   world.RunFor(1min);
   EXPECT_FALSE(GetStore().GetObjects().contains(name));
+}
+
+TEST_F(SpoolTest, InventoryIsRefusedUntilEachIndexHasBeenRead) {
+  ArchiveAndStore({{1, 1000}});
+  GetStore().GetConditions().unreadable_names = {GetIndexObjectName(GetLocation(kFirstNode, 1).volume())};
+  nodes[1]->Pause();
+  RestartWithImage(*nodes[0], {});
+  world.RunFor(1min);
+  EXPECT_FALSE(ListCopies().ok());
+  GetStore().GetConditions() = {};
+  world.RunFor(10s);
+  EXPECT_EQ(ListCopies()->copies_size(), 1);
+}
+
+TEST_F(SpoolTest, OneIncompleteListingHidesNoVolumeFromAWipedNode) {
+  ArchiveAndStore({{1, 1000}});
+  nodes[1]->Pause();
+  // The check of the back end takes 3 listings, and the recovery the next.
+  GetStore().GetConditions().empty_listing_count = 4;
+  RestartWithImage(*nodes[0], {});
+  world.RunFor(1s);
+  EXPECT_EQ(GetNodeStatus(kFirstNode).copy_count(), 1);
+}
+
+TEST_F(SpoolTest, VolumeThatAppearsAfterTheStartIsRecovered) {
+  ArchiveAndStore({{1, 1000}});
+  nodes[1]->Pause();
+  auto objects = std::exchange(GetStore().GetObjects(), {});
+  RestartWithImage(*nodes[0], {});
+  world.RunFor(1min);
+  GetStore().GetObjects() = std::move(objects);
+  world.RunFor(1min);
+  EXPECT_EQ(RecallAndRead(1), pb::OK);
+}
+
+TEST_F(SpoolTest, OldCatalogDoesNotPreferAVolumeThatIsGone) {
+  Archive({{1, 1000}});
+  sim::DiskImage image = nodes[0]->GetDisk().TakeImage();
+  image.files.clear();
+  world.RunFor(5s);
+  RetireVolumeOf(1);
+  world.RunFor(2min);
+  nodes[1]->Pause();
+  RestartWithImage(*nodes[0], image);
+  world.RunFor(1min);
+  EXPECT_EQ(Confirm(kFirstNode, 1), pb::OK);
+  EXPECT_EQ(RecallAndRead(1), pb::OK);
+}
+
+TEST_F(SpoolTest, VolumeWhoseRecallKeepsFailingIsRebuilt) {
+  ArchiveAndStore(MakeObjects(1, 2, 1000));
+  const std::string name = GetObjectName(1);
+  GetStore().GetConditions().unreadable_names = {name};
+  EXPECT_EQ(Read(kFirstNode, {1}), pb::UNAVAILABLE);
+  world.RunFor(3min);
+  EXPECT_EQ(GetNodeStatus(kFirstNode).copies_repaired(), 2);
+  EXPECT_FALSE(GetNodeStatus(kFirstNode).has_storage_error());
+  for (uint64_t number : {1, 2}) EXPECT_EQ(RecallAndRead(number), pb::OK);
+}
+
+TEST_F(SpoolTest, UnreadableVolumeIsNeitherConfirmedNorLost) {
+  ArchiveAndStore({{1, 1000}});
+  nodes[1]->Pause();
+  GetStore().GetConditions().unreadable_names = {GetObjectName(1)};
+  EXPECT_EQ(RecallAndRead(1, 5min), pb::UNAVAILABLE);
+  EXPECT_EQ(Confirm(kFirstNode, 1), pb::UNAVAILABLE);
+  GetStore().GetConditions() = {};
+  world.RunFor(1min);
+  EXPECT_EQ(Confirm(kFirstNode, 1), pb::OK);
+}
+
+TEST_F(SpoolTest, VolumeWithoutAnAnswerDoesNotHideTheLossOfAnother) {
+  for (uint64_t number : {1, 2}) ArchiveAndStore({{number, 1000}});
+  world.RunFor(1h);  // The inventory comparisons, which would find the loss too, are rare by then.
+  GetStore().GetConditions().unknown_names = {GetObjectName(1)};
+  for (uint64_t number : {1, 2}) GetStore().GetObjects().erase(GetObjectName(number));
+  world.RunFor(1min);
+  EXPECT_EQ(GetNodeStatus(kFirstNode).copies_repaired(), 1);
+}
+
+TEST_F(SpoolTest, SuspectedLossIsNotConfirmedFromAnEarlierListing) {
+  ArchiveAndStore({{1, 1000}});
+  world.RunFor(20s);
+  GetStore().GetConditions().latency = 400ms;
+  GetStore().GetObjects().erase(GetObjectName(1));
+  EXPECT_NE(Confirm(kFirstNode, 1), pb::OK);
+}
+
+TEST_F(SpoolTest, PurgeDuringARecallLeavesNoFile) {
+  ArchiveAndStore({{1, 1000}});
+  GetStore().GetConditions().held_names = {GetObjectName(1)};
+  EXPECT_EQ(RecallAndRead(1, 2s), pb::UNAVAILABLE);
+  ASSERT_EQ(nodes[0]->GetDisk().ListAllFiles().size(), 1);
+  Purge(kFirstNode, {{1, 1000}});
+  world.RunFor(1min);
+  EXPECT_TRUE(nodes[0]->GetDisk().ListAllFiles().empty());
 }
 
 }  // namespace

@@ -1,0 +1,33 @@
+# Back-end faults that the first spool mishandled
+
+**Problem.** The spool was built on one rule: no error of a back end counts as a loss. A reading by someone who had not written it
+looked for the opposite mistake, an error or a silence that counts as *health* or as *completeness*. Each case below but the last was predicted
+from the code. All but the fourth were reproduced on real processes, and all have a test that fails without its fix.
+
+| Fault | What happened | Fix |
+| --- | --- | --- |
+| Metadata and both catalogs are lost, and the `get` of an index fails | `firn backup restore` succeeded with 0 adopted and 0 lost, without the file | A node refuses to list its copies while a volume is unscanned |
+| The same, with a listing that omits the volume | The same, and the node never looked again | A node whose catalog may be old lists twice, and each later listing adds unknown volumes |
+| Both catalogs are rolled back to before a repack, when the source was still spooled | Each node preferred the source, which was gone, found the target empty and **erased it** | An indexed copy yields only to one whose volume exists |
+| `stat` fails for one volume | Each pass ended there, so the loss of another volume went unnoticed | The pass goes on, and reports the error at its end |
+| `get` always fails for one volume, and `stat` works | The copy counted for releases and was never rebuilt, and `firn volume retire --wait` did not end within 100 s. By reading, the scrubber would have stopped there for good | The volume becomes unreadable, as a local one does |
+| Both objects are lost, and each call takes 0.15 s | The proof takes 4 calls, over the 0.5 s that a release waits. So the release used the previous listing, and dropped the last data | The first unexpected answer withholds confirmations |
+| A file is deleted during its recall | The partial download stayed in the spool until a restart | A guard removes it |
+| Slow recalls of more volumes than the disk holds | Their reservations took all space, so archives waited for the tapes | Recalls leave a quarter of the disk |
+| `firn cluster add archive` | The new node lost its back end on the way through the cluster map, so a drain moved the archive to its local disk | Its table keeps the settings |
+
+## Choices
+
+- **Refuse the inventory if one node is incomplete, or only if all are?** One. The other node may be the one that lacks the copy, for
+  example after the loss of its spool. The cost is that an object that never downloads stops a restore until an operator moves it away.
+- **When is a volume unreadable?** Counting failures alone would rebuild each requested volume during any outage. So the identity
+  object must download correctly after each failure. A site whose small objects are on disk while its drives are down still passes that
+  test. It then pays for a rebuild of the requested volumes, whose other copies the restores have recalled anyway, and loses nothing.
+  A failed `RestoreObject` does not count, since its usual causes are permissions and capacity.
+- **Reservations that lapse** would keep slow recalls from delaying others on a small disk. But 256 downloads could then arrive at once and
+  fill the disk under the catalog. They stay, and the manual states the limit.
+
+## What held
+
+A kill of the node after each of the 14 calls that follow an archive, with and without its catalog; absent, altered, short and long
+objects; files of a third of the spool each; and 57 variants of the credentials file and the configuration, of which none was misread.
