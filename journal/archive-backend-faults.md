@@ -20,6 +20,8 @@ from the code. All but the fourth were reproduced on real processes, and all hav
 
 - **Refuse the inventory if one node is incomplete, or only if all are?** One. The other node may be the one that lacks the copy, for
   example after the loss of its spool. The cost is that an object that never downloads stops a restore until an operator moves it away.
+- **A `list` that always omits volumes**, for example after its first page, still hides them from a node without a catalog. Nothing else names
+  them then, since volume ids are random. So a node that has its catalog reports such a listing, while there is time to correct it.
 - **When is a volume unreadable?** Counting failures alone would rebuild each requested volume during any outage. So the identity
   object must download correctly after each failure. A site whose small objects are on disk while its drives are down still passes that
   test. It then pays for a rebuild of the requested volumes, whose other copies the restores have recalled anyway, and loses nothing.

@@ -31,6 +31,7 @@ Task<Status> VolumePresence::CheckAllVolumes(const Result<RemoteStore::Listing>&
 
 Task<Status> VolumePresence::CompareListing(const RemoteStore::Listing& listing) {
   Status error;
+  std::set<VolumeId> unlisted_volumes;
   int sample_count = 0;
   for (std::vector<VolumeEntry> page = catalog_.ListVolumes(0, kVolumesPerPage); !page.empty();
        page = catalog_.ListVolumes(page.back().id, kVolumesPerPage)) {
@@ -40,6 +41,7 @@ Task<Status> VolumePresence::CompareListing(const RemoteStore::Listing& listing)
       const bool is_listed = std::ranges::binary_search(listing.volumes, volume);
       const bool is_known_lost = record.stored().has_damaged_size() && record.stored().damaged_size() == 0;
       const bool is_sampled = sample_count < kSampleSize && volume > sample_cursor_;
+      if (!is_listed && !is_known_lost) unlisted_volumes.insert(volume);
       if (is_sampled) {
         ++sample_count;
         sample_cursor_ = volume;
@@ -54,7 +56,24 @@ Task<Status> VolumePresence::CompareListing(const RemoteStore::Listing& listing)
     co_await Sleep(kPagePause);
   }
   if (sample_count < kSampleSize) sample_cursor_ = 0;
+  if (error.ok()) RecordOmissions(std::move(unlisted_volumes));
   co_return error;
+}
+
+// Such a listing does no harm until the catalog is lost. One omission may be that of a volume that was being uploaded.
+void VolumePresence::RecordOmissions(std::set<VolumeId> unlisted_volumes) {
+  std::erase_if(unlisted_volumes, [this](VolumeId volume) {
+    const pb::VolumeRecord record = catalog_.FindVolume(volume).value_or(pb::VolumeRecord());
+    return !record.has_stored() || record.stored().has_damaged_size();
+  });
+  omission_error_ = Status();
+  for (const VolumeId volume : std::exchange(unlisted_volumes_, std::move(unlisted_volumes))) {
+    if (!unlisted_volumes_.contains(volume)) continue;
+    omission_error_ = Status(
+        pb::UNAVAILABLE, fmt::format("the back end has {} but does not list it, so a lost catalog could not be rebuilt",
+                                     GetVolumeObjectName(volume)));
+    return;
+  }
 }
 
 Task<Status> VolumePresence::QuerySize(VolumeId volume) {

@@ -16,8 +16,8 @@ class VolumePresence {
 
   // Asks for the sizes of the volumes that `listing` lacks, the damaged ones and a few others.
   Task<Status> CheckAllVolumes(const Result<RemoteStore::Listing>& listing, TimePoint listing_start_time);
-  // Why the last such check has failed.
-  const Status& GetError() const { return error_; }
+  // Why the last such check has failed, or which stored volume the listings keep omitting.
+  const Status& GetError() const { return error_.ok() ? omission_error_ : error_; }
 
   // Asks for the sizes of the stored ones among `volumes`. An answer that takes longer than a release can wait is
   // replaced by a recent one, unless the volume is suspect. Returns the errors of those without either.
@@ -34,6 +34,7 @@ class VolumePresence {
   };
 
   Task<Status> CompareListing(const RemoteStore::Listing& listing);
+  void RecordOmissions(std::set<VolumeId> unlisted_volumes);
   Task<Status> QuerySize(VolumeId volume);
   Task<> RunQuery(VolumeId volume);
 
@@ -42,6 +43,8 @@ class VolumePresence {
   Catalog& catalog_;
   ConcurrencyLimit calls_;
   Status error_;
+  Status omission_error_;
+  std::set<VolumeId> unlisted_volumes_;    // Those of the last listing's omissions that were not known to be lost.
   std::optional<TimePoint> listing_time_;  // The start of the last successful check of all volumes.
   VolumeId sample_cursor_ = 0;
   std::map<VolumeId, Query> queries_;

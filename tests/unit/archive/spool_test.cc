@@ -195,6 +195,17 @@ TEST_F(SpoolTest, OneIncompleteListingHidesNoVolumeFromAWipedNode) {
   EXPECT_EQ(GetNodeStatus(kFirstNode).copy_count(), 1);
 }
 
+TEST_F(SpoolTest, ListingThatKeepsOmittingAVolumeIsReported) {
+  ArchiveAndStore({{1, 1000}});
+  GetStore().GetConditions().empty_listing_count = 1000;
+  world.RunFor(1min);
+  EXPECT_NE(GetNodeStatus(kFirstNode).storage_error().find(GetObjectName(1)), std::string::npos);
+  ExpectNoBadCopies();
+  GetStore().GetConditions() = {};
+  world.RunFor(20s);
+  EXPECT_FALSE(GetNodeStatus(kFirstNode).has_storage_error());
+}
+
 TEST_F(SpoolTest, VolumeThatAppearsAfterTheStartIsRecovered) {
   ArchiveAndStore({{1, 1000}});
   nodes[1]->Pause();
