@@ -175,3 +175,33 @@ def test_stat_beside_a_truncation_is_not_outdated(shared_cluster, paths):
     finally:
         process.kill()
         process.wait()
+
+
+@pytest.mark.parametrize("has_predecessor", [False, True])
+def test_stat_without_a_lookup_is_not_outdated_at_the_start_of_a_truncation(shared_cluster, paths, has_predecessor):
+    """A path in /proc causes no LOOKUP, whose reply would update the kernel's size. Nor does a cached name."""
+    script = "import os\nwhile path := os.read(0, 999): os.truncate(path, 10**9); os.write(1, b'x')"
+    process = shared_cluster.spawn(
+        sys.executable, "-c", script, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0
+    )
+    try:
+        for size in range(1, 500):
+            os.mknod(paths[1])
+            descriptor = os.open(paths[0], os.O_PATH)
+            try:
+                path = f"/proc/{os.getpid()}/fd/{descriptor}"
+                if has_predecessor:
+                    os.truncate(path, 0)
+                os.truncate(paths[1], size)
+                process.stdin.write(path.encode())
+                for _ in range(random.randrange(10_000)):  # Varies the order of the two calls.
+                    pass
+                observed_size = os.stat(path).st_size
+                process.stdout.read(1)
+            finally:
+                os.close(descriptor)
+            assert observed_size >= size
+            paths[1].unlink()
+    finally:
+        process.kill()
+        process.wait()

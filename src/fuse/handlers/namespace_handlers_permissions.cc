@@ -18,6 +18,11 @@ bool IsDeniedAfterSquash(const Caller& caller, const PermissionCheck& check, con
   return access_bits && !caller.HasAccess(attributes, *access_bits);
 }
 
+// During truncate(2) the kernel gives stat(2) its own size, which the reply to the check must therefore update.
+bool NeedsOnlyPermissions(const PermissionCheck& check, bool is_file) {
+  return check.IsCheck() && !(is_file && check.call.number == SYS_truncate);
+}
+
 }  // namespace
 
 // A read of a directory's times waits for pending changes of its names, and one of a file's size recalls another
@@ -32,7 +37,7 @@ Task<Result<InodeInfo>> NamespaceHandlers::ReadAttributesOrReply(Request& reques
     const bool is_leased_directory = S_ISDIR(inode.attributes.mode()) && HasLeasedLocation(node);
     const bool is_file = S_ISREG(inode.attributes.mode()) && node == fid;
     if ((is_leased_directory || is_file) && !client_.HasLeasedAttributes(fid) &&
-        (co_await ReadPermissionCheck(request.GetThread())).IsCheck()) {
+        NeedsOnlyPermissions(co_await ReadPermissionCheck(request.GetThread()), is_file)) {
       if (is_leased_directory && HasLeasedLocation(node)) co_return inode;
       if (is_file &&
           (co_await HandlePermissionCheck(request, node, inode) || replier_.ConfirmPermissions(request, inode))) {
