@@ -67,13 +67,14 @@ TEST_F(ChunkRepairTest, TrimmedEventsCauseInventoryComparison) {
   shard.TrimEvents();
   world.GetFabric().Heal();
   world.RunFor(10s);
+  EXPECT_EQ(ListIntact(*nodes[0]), (std::set<uint64_t>{1, 2, 3}));
+  EXPECT_EQ(GetNodeStatus(*nodes[0]).quarantined_chunks(), 1);
+  world.RunFor(config.purge_delay * 5 / 4);
   ExpectAllNodesHold({2, 3});
 }
 
 class DivergedLeaderTest : public testing::Test, public DataCluster {
  protected:
-  DivergedLeaderTest() : DataCluster(/*seed=*/1, /*purge_delay=*/10min) {}
-
   void ExpectQuarantinedCount(uint64_t count) {
     for (sim::Process* node : nodes) EXPECT_EQ(GetNodeStatus(*node).quarantined_chunks(), count) << node->GetName();
   }
@@ -189,7 +190,8 @@ TEST_F(ChunkRepairTest, ChunkIsReportedLostOnlyWhenEveryReplicaHasAnswered) {
 }
 
 // Writes, commits and removes chunks until `end_time`, and checks each read of a committed one.
-Task<> RunWorkload(DataCluster& cluster, uint64_t first_number, TimePoint end_time, std::map<uint64_t, size_t>& sizes) {
+Task<> RunWorkload(DataCluster& cluster, uint64_t first_number, TimePoint end_time, std::map<uint64_t, size_t>& sizes,
+                   std::set<uint64_t>& removed_numbers) {
   sim::Random& random = cluster.world.GetRandom();
   for (uint64_t number = first_number; GetNow() < end_time; ++number) {
     const size_t size = random.Draw(0.02) ? kMiB : random.GetBetween(1, 70 * kKiB);
@@ -200,7 +202,10 @@ Task<> RunWorkload(DataCluster& cluster, uint64_t first_number, TimePoint end_ti
     const auto [chosen, chosen_size] = random.Choose(sizes);
     const auto data = co_await cluster.client->ReadChunk(DataCluster::MakeId(chosen), 0, chosen_size, GetNow() + 5s);
     EXPECT_TRUE(!data.ok() || *data == MakeContent(chosen, chosen_size));
-    if (random.Draw(0.6) && sizes.erase(chosen) > 0) cluster.shard.Remove(DataCluster::MakeId(chosen));
+    if (random.Draw(0.6) && sizes.erase(chosen) > 0) {
+      cluster.shard.Remove(DataCluster::MakeId(chosen));
+      removed_numbers.insert(chosen);
+    }
   }
 }
 
@@ -253,8 +258,9 @@ TEST(ChunkFaultTest, ClusterConvergesAfterRandomFaults) {
         .loss_probability = 0.01, .duplication_probability = 0.02, .delay_probability = 0.05};
     const TimePoint end_time = GetNow() + 40s;
     std::map<uint64_t, size_t> sizes;
+    std::set<uint64_t> removed_numbers;
     for (uint64_t index = 1; index <= 8; ++index)
-      cluster.world.Start(RunWorkload(cluster, index << 20, end_time, sizes));
+      cluster.world.Start(RunWorkload(cluster, index << 20, end_time, sizes, removed_numbers));
     std::vector<sim::DiskImage> images(1);
     while (GetNow() < end_time) {
       cluster.world.RunFor(cluster.world.GetRandom().GetDuration(100ms, 5s));
@@ -271,6 +277,15 @@ TEST(ChunkFaultTest, ClusterConvergesAfterRandomFaults) {
       expected_bytes += size;
     }
     ASSERT_GT(sizes.size(), 20);
+    // No quarantine has ended yet. It has the writes that a restart has left undecided, so few removed chunks.
+    for (sim::Process* node : cluster.nodes) {
+      std::set<uint64_t> numbers = cluster.ListIntact(*node);
+      for (const uint64_t number : expected_numbers) EXPECT_EQ(numbers.erase(number), 1) << number;
+      EXPECT_EQ(cluster.GetNodeStatus(*node).quarantined_chunks(), numbers.size());
+      const auto is_removed = [&](uint64_t number) { return removed_numbers.contains(number); };
+      EXPECT_LT(10 * std::ranges::count_if(numbers, is_removed), std::ssize(removed_numbers));
+    }
+    cluster.world.RunFor(cluster.config.purge_delay * 5 / 4);
     cluster.ExpectAllNodesHold(expected_numbers);
     EXPECT_TRUE(cluster.shard.lost_chunks.empty());
     for (sim::Process* node : cluster.nodes) {

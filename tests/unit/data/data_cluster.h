@@ -115,14 +115,13 @@ class FakeChunkShard {
 
 // Three data nodes, a fake shard and a client.
 struct DataCluster {
-  explicit DataCluster(uint64_t seed = 1, Duration purge_delay = 1s) : world(seed), config(MakeConfig(purge_delay)) {
-    world.RunFor(1s);
-  }
+  explicit DataCluster(uint64_t seed = 1) : world(seed) { world.RunFor(1s); }
 
-  static ClusterConfig MakeConfig(Duration purge_delay) {
+  static ClusterConfig MakeConfig() {
     ClusterConfig config =
         sim::MakeClusterConfig({.meta_count = 1, .archive_count = 0, .mover_count = 0, .shard_count = 1});
-    config.purge_delay = purge_delay;
+    config.purge_delay =
+        2min;  // Longer than the waits for a prompt deletion, so that a quarantine cannot pass for one.
     return config;
   }
 
@@ -178,7 +177,7 @@ struct DataCluster {
   }
 
   sim::World world;
-  ClusterConfig config;
+  ClusterConfig config = MakeConfig();
   sim::Process& meta = world.AddNode(config, 1);
   FakeChunkShard& shard = meta.Own(std::make_unique<FakeChunkShard>(meta.GetNetwork()));
   std::vector<sim::Process*> nodes = world.AddNodes(config, kDataRole, StartDataServer, /*reactor_count=*/2);
