@@ -5,6 +5,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "backup/reconcile.h"
+#include "meta/recovery/findings.h"
 #include "meta/recovery/methods.h"
 #include "meta/recovery/path_restrictions.h"
 
@@ -68,7 +69,7 @@ class FindingResolver {
 
   bool LosesNames(const Finding& finding) const {
     return !run_.GetStates().at(GetShard(finding.fid())).is_rollback() &&
-           (finding.kind() == Finding::LOST || finding.kind() == Finding::OLDER_VERSION);
+           (finding.kind() == Finding::LOST || finding.kind() == Finding::OLDER_VERSION || meta::IsPartlyLost(finding));
   }
 
   Task<Status> QueueSearch(Findings page) {
@@ -107,7 +108,7 @@ class FindingResolver {
       for (const pb::RecoveryName& name : page->file_names()) {
         if (searched_files_.at(name.fid()).loses_names) parents.insert(name.parent());
       }
-      meta::PathRestrictionReader paths(std::bind_front(&FindingResolver::DescribeDirectories, this));
+      meta::PathRestrictionReader paths = run_.MakePathReader();
       FIRN_CO_RETURN_IF_ERROR(co_await paths.ReadPaths(std::move(parents)));
       std::map<ShardId, Reconcile> records;
       std::map<ShardId, Reconcile> kept_names;
@@ -154,7 +155,9 @@ class FindingResolver {
     Reconcile own;
     for (const Finding& finding : page.findings()) {
       if (LosesNames(finding)) own.add_unlinked_fids(finding.fid());
-      if (finding.kind() != Finding::ADOPTED && finding.kind() != Finding::OLDER_VERSION) continue;
+      if (finding.kind() != Finding::ADOPTED && finding.kind() != Finding::OLDER_VERSION &&
+          !meta::IsPartlyLost(finding))
+        continue;
       pb::RecoveryName& name = GetCandidateCount(finding) == 1
                                    ? *additions[GetShard(finding.parent())].add_added_names()
                                    : *lost_found.add_lost_found_names();
@@ -199,7 +202,7 @@ class FindingResolver {
   Task<Status> AddRestrictions(google::protobuf::RepeatedPtrField<pb::RecoveryName>& names) {
     std::set<Fid> parents;
     for (const pb::RecoveryName& name : names) parents.insert(name.parent());
-    meta::PathRestrictionReader paths(std::bind_front(&FindingResolver::DescribeDirectories, this));
+    meta::PathRestrictionReader paths = run_.MakePathReader();
     FIRN_CO_RETURN_IF_ERROR(co_await paths.ReadPaths(std::move(parents)));
     for (const Fid fid : paths.ListHiddenDirectories()) {
       if (directories_.contains(fid)) paths.AddDirectoryName(fid, directories_.at(fid).second);
@@ -207,12 +210,6 @@ class FindingResolver {
     for (pb::RecoveryName& name : names)
       *name.mutable_path_restrictions() = paths.FindPresentRestrictions(name.parent(), name.name());
     co_return Status();
-  }
-
-  Task<Result<pb::DescribeDirectoriesResponse>> DescribeDirectories(ShardId shard,
-                                                                    pb::DescribeDirectoriesRequest request) {
-    request.set_is_for_recovery(true);
-    co_return co_await context_.CallShard(shard, methods::kDescribeDirectories, request);
   }
 
   std::string GetPath(const Finding& finding) const {

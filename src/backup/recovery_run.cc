@@ -55,6 +55,16 @@ Task<Result<pb::RecoveryResult>> RecoveryRun::Reconcile(ShardId shard, pb::Recov
   return Apply(shard, std::move(command));
 }
 
+meta::PathRestrictionReader RecoveryRun::MakePathReader() {
+  return meta::PathRestrictionReader(std::bind_front(&RecoveryRun::DescribeDirectories, this));
+}
+
+Task<Result<pb::DescribeDirectoriesResponse>> RecoveryRun::DescribeDirectories(ShardId shard,
+                                                                               pb::DescribeDirectoriesRequest request) {
+  request.set_is_for_recovery(true);
+  co_return co_await context_.CallShard(shard, methods::kDescribeDirectories, request);
+}
+
 Task<Status> RecoveryRun::FinishShard(ShardId shard) {
   pb::RecoveryCommand command;
   *command.mutable_finish_with_totals() = totals_;

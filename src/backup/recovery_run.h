@@ -4,6 +4,7 @@
 
 #include "admin/empty_groups.h"
 #include "backup/report.h"
+#include "meta/recovery/path_restrictions.h"
 #include "proto/backup.pb.h"
 
 namespace firn::backup {
@@ -42,7 +43,12 @@ class RecoveryRun {
   // Reports the findings and the totals, and returns once the shards serve.
   Task<Status> Finish();
 
+  // Reads the directories although the shards are halted.
+  meta::PathRestrictionReader MakePathReader();
+
  private:
+  Task<Result<pb::DescribeDirectoriesResponse>> DescribeDirectories(ShardId shard,
+                                                                    pb::DescribeDirectoriesRequest request);
   Task<Status> FinishShard(ShardId shard);
 
   Context& context_;

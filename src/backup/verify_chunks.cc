@@ -97,7 +97,7 @@ class ChunkVerifier {
       std::set<ChunkId> chunks;
       for (const pb::ChunkId& id : page->chunks()) chunks.insert(ChunkId::FromProto(id));
       FIRN_CO_RETURN_IF_ERROR(co_await RemoveStoredChunks(chunks));
-      if (!chunks.empty()) FIRN_CO_RETURN_IF_ERROR(co_await HandleLostChunks(chunks));
+      if (!chunks.empty()) FIRN_CO_RETURN_IF_ERROR(co_await HandleLostChunks(chunks, page->cursor().fid()));
     }
   }
 
@@ -119,7 +119,8 @@ class ChunkVerifier {
     co_return Status();
   }
 
-  Task<Status> HandleLostChunks(const std::set<ChunkId>& lost_chunks) {
+  // The chunks of `last_fid` may continue in the next page.
+  Task<Status> HandleLostChunks(const std::set<ChunkId>& lost_chunks, Fid last_fid) {
     pb::ListCopyChunksRequest request;
     pb::RecoveryCommand::Reconcile command;
     for (const ChunkId& id : lost_chunks) {
@@ -130,7 +131,36 @@ class ChunkVerifier {
     std::map<Fid, CopyChunks> files;
     for (const NodeId node : nodes_) FIRN_CO_RETURN_IF_ERROR(co_await ListCopyChunks(node, request, files));
     for (const auto& [fid, chunks] : files) FIRN_CO_RETURN_IF_ERROR(co_await RelocateLostExtents(fid, chunks));
+    // The shard takes each chunk that the command does not list for a stored one.
+    if (std::ranges::count(request.fids(), last_fid) != 0) {
+      const Result<bool> is_all_lost = co_await IsAllResidentDataLost(last_fid);
+      FIRN_CO_RETURN_IF_ERROR(is_all_lost);
+      if (*is_all_lost) command.add_fids_with_lost_chunks(last_fid);
+    }
     co_return (co_await run_.Reconcile(shard_, std::move(command))).status();
+  }
+
+  // False for a file without resident data.
+  Task<Result<bool>> IsAllResidentDataLost(Fid fid) {
+    bool has_lost_chunks = false;
+    pb::GetLayoutRequest request;
+    request.set_fid(fid);
+    while (request.offset() < kMaxFileSize) {
+      const Result<pb::GetInodeResponse> page = co_await context_.CallShard(shard_, methods::kGetLayout, request);
+      if (page.code() == pb::STALE) co_return false;
+      FIRN_CO_RETURN_IF_ERROR(page);
+      std::set<ChunkId> chunks;
+      for (const pb::Extent& extent : page->layout().extents()) {
+        if (!extent.inline_data().empty()) co_return false;
+        if (extent.has_chunk()) chunks.insert(ChunkId::FromProto(extent.chunk()));
+      }
+      const size_t chunk_count = chunks.size();
+      FIRN_CO_RETURN_IF_ERROR(co_await RemoveStoredChunks(chunks));
+      if (chunks.size() != chunk_count) co_return false;
+      has_lost_chunks |= chunk_count != 0;
+      request.set_offset(page->layout().end());
+    }
+    co_return has_lost_chunks;
   }
 
   Task<Status> ListCopyChunks(NodeId node, pb::ListCopyChunksRequest request, std::map<Fid, CopyChunks>& files) {

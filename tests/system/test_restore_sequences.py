@@ -81,9 +81,11 @@ def test_restore_of_an_earlier_backup_destroys_nothing_of_the_later_one(cluster)
     create_backup(cluster)
     wait_for_chunk_bytes(cluster, 16 * MIB + 2 * SIZE)
 
-    lose_and_restore_metadata(cluster, "--number", 1)
+    report, _ = lose_and_restore_metadata(cluster, "--number", 1)
+    assert report["/overwritten"]["kind"] == "damaged"
+    (root / report["/overwritten"]["lost_found_path"][1:]).unlink()
     cluster.run_firn("hsm", "archive", "--wait", root / "log")
-    # The lost file is collected once every mount has reported its handles.
+    # The deleted file is collected once every mount has reported its handles.
     cluster.restart_all()
     cluster.assert_fsck_passes()
     report, _ = lose_and_restore_metadata(cluster, "--number", 2)

@@ -2,14 +2,18 @@
 #include <sys/stat.h>
 
 #include "common/checksum.h"
+#include "common/extents.h"
+#include "common/permissions.h"
 #include "common/sparse_map.h"
 #include "common/usage.h"
 #include "meta/hsm/detached_objects.h"
 #include "meta/hsm/file_actions.h"
 #include "meta/namespace/undelete.h"
+#include "meta/recovery/findings.h"
 #include "meta/recovery/path_restrictions.h"
 #include "meta/recovery/recovery.h"
 #include "meta/state/archive_state.h"
+#include "meta/state/extent_store.h"
 #include "meta/state/history.h"
 #include "meta/state/layout.h"
 #include "meta/state/parents.h"
@@ -36,6 +40,30 @@ void RecordFinding(ShardState& state, const pb::Inode& inode, Finding::Kind kind
   if (state.entry_version() >= pb::COMMAND_VERSION_FORMAT_3_REVISED) finding.set_gid(inode.attributes().gid());
   finding.set_size(inode.attributes().size());
   PutFinding(state, finding);
+}
+
+bool IsPartlyLostFile(const ShardState& state, const pb::Inode& inode) {
+  return IsPartlyLost(GetFinding(state, inode.attributes().fid()).value_or(Finding()));
+}
+
+void RecordPartialLoss(ShardState& state, const pb::Inode& inode) {
+  RecordFinding(state, inode, Finding::DAMAGED);
+  Finding finding = *GetFinding(state, inode.attributes().fid());
+  if (finding.kind() != Finding::DAMAGED || IsPartlyLost(finding)) return;
+  finding.set_lost_found_path(std::string(kPendingLostFoundPath));
+  PutFinding(state, finding);
+}
+
+// Whether the file has resident data outside `lost_chunks`.
+bool HasSurvivingData(const ShardState& state, const pb::Inode& inode, const std::set<ChunkId>& lost_chunks) {
+  // Earlier entries have dropped such data.
+  if (state.entry_version() < pb::COMMAND_VERSION_FORMAT_4) return false;
+  bool has_data = false;
+  ScanExtents(state, inode, 0, kMaxOffset, [&](const pb::Extent& extent) {
+    has_data = !IsHoleExtent(extent) && !lost_chunks.contains(ChunkId::FromProto(extent.chunk()));
+    return !has_data;
+  });
+  return has_data;
 }
 
 std::optional<pb::Inode> GetNamedFile(const ShardState& state, Fid fid) {
@@ -203,7 +231,7 @@ std::strong_ordering CompareContent(const ShardState& state, const pb::CopyDescr
 
 // For a copy of earlier content: whether it is better than the object that the file names.
 bool IsBetterFallback(const ShardState& state, const pb::CopyDescriptor& descriptor, const pb::Inode& inode) {
-  if (inode.attributes().is_released() || IsRollback(state)) return false;
+  if (inode.attributes().is_released() || IsRollback(state) || IsPartlyLostFile(state, inode)) return false;
   return state.entry_version() < pb::COMMAND_VERSION_FORMAT_3 || !inode.hsm().has_object() ||
          GetStoredVersion(descriptor.data_version()) >= GetStoredVersion(inode.hsm().archived_data_version());
 }
@@ -228,6 +256,35 @@ void UpdateKnownFile(ShardState& state, pb::Inode& inode, const pb::RecoveryComm
   }
   QueueActions(state, inode, action);
   state.PutInode(inode);
+}
+
+// Moves the outdated object of a partly lost file to a new file, which gets the same name in lost+found. The chunks
+// stay with the old FID, which their ids contain. A file with released ranges still needs its object.
+void SplitOffOlderVersion(ShardState& state, const Finding& finding) {
+  std::optional<pb::Inode> inode = GetNamedFile(state, finding.fid());
+  if (!inode || !inode->hsm().has_object() || inode->attributes().is_released() || IsArchivedAndClean(*inode)) return;
+  pb::Inode older_inode;
+  pb::Attributes& attributes = *older_inode.mutable_attributes();
+  CopyPermissions(inode->attributes(), attributes);
+  attributes.set_fid(state.AllocateFid());
+  attributes.set_link_count(1);
+  attributes.set_atime(inode->attributes().atime());
+  attributes.set_mtime(inode->attributes().mtime());
+  *older_inode.mutable_hsm()->mutable_object() = hsm::GetObject(*inode);
+  hsm::RecordObjectOwner(state, older_inode);
+  ReplaceContent(state, older_inode, GetStoredVersion(inode->hsm().archived_data_version()));
+  inode->mutable_hsm()->clear_object();
+  inode->mutable_hsm()->clear_archived_data_version();
+  state.PutInode(*inode);
+  state.PutInode(older_inode);
+  state.mutable_counters().set_files(state.header().counters().files() + 1);
+
+  Finding older_finding = finding;
+  older_finding.set_fid(attributes.fid());
+  older_finding.set_kind(Finding::OLDER_VERSION);
+  older_finding.set_size(attributes.size());
+  older_finding.clear_lost_found_path();
+  PutFinding(state, older_finding);
 }
 
 // Passes each of the `found` locations to `relocate`, with the node whose location in `object` it replaces, or 0. Keeps
@@ -299,9 +356,13 @@ void ApplyObjectCheck(ShardState& state, const pb::RecoveryCommand::ObjectCheck&
     if (inode->attributes().size() == 0 && state.entry_version() >= pb::COMMAND_VERSION_FORMAT_3_REVISED)
       inode->mutable_attributes()->set_is_released(false);
     const bool is_released = inode->attributes().is_released();
-    // After a rollback the file keeps its names, and a released file must name an object.
-    if (!is_released || !IsRollback(state)) hsm::RetireObject(state, *inode);
-    if (is_released) RecordFinding(state, *inode, Finding::LOST);
+    // A released file that stays must name an object.
+    if (is_released && !IsRollback(state) && HasSurvivingData(state, *inode, {})) {
+      RecordPartialLoss(state, *inode);
+    } else {
+      if (!is_released || !IsRollback(state)) hsm::RetireObject(state, *inode);
+      if (is_released) RecordFinding(state, *inode, Finding::LOST);
+    }
   } else if (check.error() != pb::OK) {
     RecordFinding(state, *inode, Finding::DAMAGED);
   } else if (inode->hsm().has_object()) {
@@ -344,13 +405,18 @@ void RepeatUndelete(ShardState& state, const pb::UndeleteMark& mark) {
   PutFinding(state, *finding);
 }
 
-void HandleLostChunks(ShardState& state, Fid fid) {
+void HandleLostChunks(ShardState& state, Fid fid, bool has_surviving_data) {
   std::optional<pb::Inode> inode = GetNamedFile(state, fid);
   if (!inode) return;
   EndActions(state, *inode);
-  if (IsArchivedAndClean(*inode)) {
+  const Finding finding = GetFinding(state, fid).value_or(Finding());
+  const bool can_use_object = inode->hsm().has_object() && !IsPartlyLost(finding) &&
+                              !(has_surviving_data && finding.kind() == Finding::DAMAGED);
+  if (can_use_object && IsArchivedAndClean(*inode)) {
     hsm::ReleaseContent(state, *inode);
-  } else if (inode->hsm().has_object() && !IsRollback(state)) {
+  } else if (has_surviving_data && !IsRollback(state)) {
+    RecordPartialLoss(state, *inode);
+  } else if (can_use_object && !IsRollback(state)) {
     // With a new version, a further copy of this content would pass for the newest in a later restore.
     const bool keeps_version = state.entry_version() >= pb::COMMAND_VERSION_FORMAT_3_REVISED;
     ReplaceContent(
@@ -370,7 +436,8 @@ void HandleLostChunks(ShardState& state, const google::protobuf::RepeatedPtrFiel
     if (state.Get(MakeKey(Table::kChunk, chunk))) file_chunks[chunk.fid].insert(chunk);
   }
   for (const auto& [fid, lost_chunks] : file_chunks) {
-    if (UsesAnyChunk(state, fid, lost_chunks)) HandleLostChunks(state, fid);
+    if (UsesAnyChunk(state, fid, lost_chunks))
+      HandleLostChunks(state, fid, HasSurvivingData(state, *state.GetInode(fid), lost_chunks));
   }
 }
 
@@ -404,6 +471,7 @@ void RecordFindingName(ShardState& state, const pb::RecoveryName& name) {
   finding->set_name(name.name());
   if (name.has_required_restrictions()) *finding->mutable_required_restrictions() = name.required_restrictions();
   PutFinding(state, *finding);
+  if (IsPartlyLost(*finding)) SplitOffOlderVersion(state, *finding);
 }
 
 void HandleRemovedNames(ShardState& state, Fid fid) {

@@ -104,7 +104,7 @@ void Reconcile(ShardState& state, const pb::RecoveryCommand::Reconcile& command,
   for (const auto& object : command.purged_objects()) hsm::RemovePurgeRecord(state, object);
   for (const auto& object : command.moved_objects()) RelocateDeletedObject(state, object);
   for (const auto& mark : command.undeletes()) RepeatUndelete(state, mark);
-  for (const Fid fid : command.fids_with_lost_chunks()) HandleLostChunks(state, fid);
+  for (const Fid fid : command.fids_with_lost_chunks()) HandleLostChunks(state, fid, /*has_surviving_data=*/false);
   for (const auto& relocation : command.relocations()) ApplyExtentRelocation(state, relocation);
   HandleLostChunks(state, command.lost_chunks());
   for (const auto& finding : command.added_findings()) AddFinding(state, finding);

@@ -30,8 +30,8 @@ void ApplyObjectCheck(ShardState& state, const pb::RecoveryCommand::ObjectCheck&
 void RepeatUndelete(ShardState& state, const pb::UndeleteMark& mark);
 void RelocateDeletedObject(ShardState& state, const pb::ArchiveObject& moved);
 void ApplyExtentRelocation(ShardState& state, const pb::RecoveryCommand::ExtentRelocation& relocation);
-void HandleLostChunks(ShardState& state, Fid fid);
-// Does the same for each file that still needs one of `chunks`.
+void HandleLostChunks(ShardState& state, Fid fid, bool has_surviving_data);
+// Does the same for each file that still needs one of `chunks`. All its other chunks count as stored.
 void HandleLostChunks(ShardState& state, const google::protobuf::RepeatedPtrField<pb::ChunkId>& chunks);
 void PutFinding(ShardState& state, const pb::RecoveryFinding& finding);
 // Keeps an earlier finding of the same FID.
