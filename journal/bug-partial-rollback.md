@@ -23,3 +23,12 @@ The command keeps about 40 bytes for each directory.
 so that removal would still delete the file. For files of earlier versions the list is also only a hint.
 
 **Tests.** `test_partial_rollback.py`, and `RollbackUnderRenamesTest` in the simulator. Without `FinishTransactions`, its three cases with all shards rolled back fail.
+
+## A revived name exposed private content
+
+A file was moved from a public directory into a private one on another shard, and rewritten there. The rollback revived the public name, the repair kept it as a hard link, and every user could read the new content.
+Nothing tells which name is the later one, so a relinked file now requires the path restrictions of all its names, which `ResolveFindings` enforces as after a restore. The cost is that a relinked file with
+genuine links in differently protected directories becomes private too.
+
+Open: if both directories are on the rolled-back shard and the inode is not, the link count agrees, and the scan does not have `Inode.parents` to notice the move. A lost `chmod` of a directory likewise opens
+what was written below it on other shards, and no surviving record tells of that.

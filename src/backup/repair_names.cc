@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <set>
 #include <span>
 
 #include <absl/container/flat_hash_map.h>
@@ -49,6 +50,31 @@ std::vector<pb::RecoveryName> TakeInvalidNames(Links& links, bool is_unreachable
   std::vector<pb::RecoveryName> names(invalid_names.begin(), invalid_names.end());
   links.names.erase(invalid_names.begin(), invalid_names.end());
   return names;
+}
+
+bool IsLinkedFile(const Links& links) { return S_ISREG(links.inode.mode()) && links.names.size() > 1; }
+
+std::set<Fid> ListParentsOfLinkedFiles(std::span<const Links> batch) {
+  std::set<Fid> parents;
+  for (const Links& links : batch) {
+    if (!IsLinkedFile(links)) continue;
+    for (const pb::RecoveryName& name : links.names) parents.insert(name.parent());
+  }
+  return parents;
+}
+
+// Any one of the names may have been the only one when the content was written, so each needs the protection of all.
+// ResolveFindings enforces that.
+pb::PathRestrictions MergeRestrictions(const meta::PathRestrictionReader& paths, const Links& links) {
+  std::set<uint64_t> hashes;
+  for (const pb::RecoveryName& name : links.names) {
+    const pb::PathRestrictions required =
+        paths.FindRequiredRestrictions(name.parent(), name.name(), links.inode.uid(), links.inode.gid());
+    hashes.insert(required.hashes().begin(), required.hashes().end());
+  }
+  pb::PathRestrictions merged;
+  merged.mutable_hashes()->Assign(hashes.begin(), hashes.end());
+  return merged;
 }
 
 class NameRepairer {
@@ -160,6 +186,8 @@ class NameRepairer {
     }
     const Result<pb::RecoveryResult> result = co_await run_.Reconcile(kFirstShard, std::move(lost_found));
     FIRN_CO_RETURN_IF_ERROR(result);
+    meta::PathRestrictionReader paths = run_.MakePathReader();
+    FIRN_CO_RETURN_IF_ERROR(co_await paths.ReadPaths(ListParentsOfLinkedFiles(batch)));
     Commands commands;
     for (auto added_name = result->names().begin(); Links & links : batch) {
       if (links.inode.link_count() == 0) continue;
@@ -170,8 +198,9 @@ class NameRepairer {
       if (is_directory && first_name.parent() == links.inode.parent()) continue;
       if (is_directory) directories_[first_name.fid()].parent = first_name.parent();
       Reconcile& command = commands[GetShard(first_name.fid())];
-      *command.add_added_findings() =
+      Finding& finding = *command.add_added_findings() =
           MakeFinding(is_unnamed ? Finding::UNNAMED : Finding::RELINKED, links.inode, first_name);
+      if (IsLinkedFile(links)) *finding.mutable_required_restrictions() = MergeRestrictions(paths, links);
       pb::RecoveryCommand::Relink& relink = *command.add_relinks();
       relink.set_fid(first_name.fid());
       relink.set_project(first_name.project());

@@ -1,5 +1,6 @@
 """Names that span two shards, of which `firn accept-history` rolls back only one."""
 
+import errno
 import itertools
 import shutil
 import time
@@ -7,9 +8,11 @@ from pathlib import Path
 
 import pytest
 
+from support.errors import get_errno
 from support.files import create_directories, write_file
-from support.marks import requires_root
+from support.marks import expect_failure, requires_root
 from support.recovery import POSITION_DELAY, run_operator_command
+from support.users import OTHER_USER
 
 pytestmark = [
     requires_root,
@@ -69,6 +72,27 @@ def test_removing_a_revived_name_keeps_the_renamed_file(cluster, spans_shards):
     assert cluster.get_status()["files"] == 1
     cluster.run_firn("fsck", cluster.mounts[0])
     assert kept_path.read_bytes() == content
+
+
+@pytest.mark.parametrize(
+    ("target_shard", "target_mode"),
+    [
+        (1, 0o755),
+        (1, 0o700),
+        pytest.param(2, 0o700, marks=expect_failure("the link count agrees with the one revived name")),
+    ],
+)
+def test_revived_name_exposes_nothing_that_was_written_in_a_private_directory(cluster, target_shard, target_mode):
+    first, second = create_directory_on_each_shard(cluster)
+    (first / "file").write_text("draft")
+    path = (first / "file").rename(second / "file")
+    target = create_directory_on_shard(cluster.mounts[0], target_shard)
+    target.chmod(target_mode)
+
+    roll_back_second_shard(cluster, lambda: path.rename(target / "file").write_text("secret"))
+
+    assert path.read_text() == "secret"
+    assert OTHER_USER.call(get_errno, path.read_text) == (errno.EACCES if target_mode == 0o700 else 0)
 
 
 def test_name_of_a_rolled_back_file_can_be_removed(cluster):
