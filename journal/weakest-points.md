@@ -12,6 +12,8 @@ All are from reading, unless the row says otherwise.
 | Observed once on an overloaded machine: `RENAME_NOREPLACE` gave `EEXIST` for a target that another mount had created after it had removed the source. Probably the caller got no CPU for 10 ms between its two lookups | `kMaxLookupGap` |
 | Observed: `firn fsck` failed for a minute after the removal of a node whose imported volume had been retired (once; four later attempts did not reproduce it) | |
 | Observed: beside idle drives, a reader waited 14 s behind a large rebuild. One reader can preempt an archive until it gives way to nobody. Restarting all servers after a power cut took up to 62 s at a load average of 100 | |
+| Observed once in 137,305 calls: while one metadata node lost packets, a healthy mount counted as silent for 1.1 s. Another mount's request went on without its buffered appends, and its `close` gave `ETIMEDOUT` although they were stored. That breaks A3 | `recall-timeouts.md` |
+| A `stat` is outdated if it and another mount's change both fit between the permission check of a `truncate` and its request, and no truncation has preceded that one | `bug-stat-beside-truncation.md` |
 | In a cold start beside a dead mount, a change that was in flight still gives `ETIMEDOUT` after 10 s | `bug-cold-start-fails-waiting-calls.md` |
 | A restore's report cannot name files that were created after the backup and never archived | `bug-adopted-name-conflicts.md` |
 | A detached or covered mount gives `EIO` for a shortened file if it is read-only or the caller is untraceable | `docs/mount.md` |
