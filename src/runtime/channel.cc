@@ -169,9 +169,10 @@ void Channel::CheckLiveness() {
   liveness_timer_ = 0;
   const bool has_received = connection_ && connection_->GetReceivedSize() != checked_received_size_;
   silent_interval_count_ = has_received ? 0 : silent_interval_count_ + 1;
-  if (silent_interval_count_ >= kIntervalsBeforeClose) {
-    return HandleClose(
-        {pb::TIMED_OUT, fmt::format("silent for {} ms", ToMilliseconds(kIntervalsBeforeClose * kLivenessInterval))});
+  const Duration silence = silent_interval_count_ * kLivenessInterval;
+  if (silent_interval_count_ >= kIntervalsBeforeClose &&
+      (!connection_ || silence >= connection_->GetMaxRecoveryDuration())) {
+    return HandleClose({pb::TIMED_OUT, fmt::format("silent for {} ms", ToMilliseconds(silence))});
   }
   if (state_ == State::kEstablished) {
     if (has_received && !owner_.HasPendingCalls(*this, /*counts_long_polls=*/false)) return;

@@ -26,6 +26,10 @@ constexpr Duration kMaxAcceptorSilence = 500ms;
 // No bytes are accepted from a peer whose certificate was last checked longer ago than this.
 constexpr Duration kPeerCheckInterval = 1s;
 
+// A segment that is lost three times takes 1 + 2 + 4 retransmission timeouts.
+constexpr int kRecoveryTimeoutCount = 7;
+constexpr Duration kMaxRecoveryDuration = 12s;
+
 tcp_info ReadTcpInfo(int socket) {
   tcp_info info{};
   socklen_t size = sizeof(info);
@@ -93,6 +97,14 @@ SegmentCounts Connection::GetSegmentCounts() const {
 uint64_t Connection::GetDeliveredSize() const {
   const tcp_info info = ReadTcpInfo(stream_.GetDescriptor());
   return info.tcpi_bytes_acked + info.tcpi_bytes_received;
+}
+
+// Unlike tcpi_rto, this does not grow while the peer is cut off.
+Duration Connection::GetMaxRecoveryDuration() const {
+  const tcp_info info = ReadTcpInfo(stream_.GetDescriptor());
+  if (info.tcpi_rtt == 0) return 0s;  // Before the first sample, tcpi_rttvar is a default.
+  const std::chrono::microseconds timeout(info.tcpi_rtt + 4 * int64_t{info.tcpi_rttvar});
+  return std::min<Duration>(kRecoveryTimeoutCount * timeout, kMaxRecoveryDuration);
 }
 
 void Connection::HandleEvent() {

@@ -58,6 +58,8 @@ class Connection final : public FrameSink, public std::enable_shared_from_this<C
   SegmentCounts GetSegmentCounts() const;
   // The bytes that TCP has delivered in both directions. It makes a system call.
   uint64_t GetDeliveredSize() const;
+  // How long TCP may deliver nothing on this link while it repeats lost segments. It makes a system call.
+  Duration GetMaxRecoveryDuration() const;
   // Checks the peer's first frame. The connection closes once the process requires a level that the peer lacks.
   Result<Hello> AcceptHello(Role peer_role, const FrameHeader& header, std::string_view payload);
   Result<Identity> GetPeerIdentity() const { return ReadIdentity(stream_.GetPeerCertificate()); }

@@ -128,7 +128,7 @@ TimePoint RemoteNode::CheckProgress(PendingCall& call) {
   if (const Connection* connection = call.channel != nullptr ? call.channel->GetEstablishedConnection() : nullptr) {
     const uint64_t size = connection->GetDeliveredSize();
     if (size >= std::exchange(progress.delivered_size, size) + kMinProgressSize)
-      progress.deadline = AddTimeout(now, progress.timeout);
+      progress.deadline = AddTimeout(now, std::max(progress.timeout, connection->GetMaxRecoveryDuration()));
   }
   return std::min(progress.deadline, now + kProgressCheckInterval);
 }

@@ -9,20 +9,38 @@ import pytest
 from support import partition
 from support.errors import get_errno
 from support.files import MIB
-from support.marks import requires_root
+from support.marks import expect_failure, requires_root
 from support.waiting import start_call
 
+pytestmark = [requires_root, pytest.mark.cluster_options(shards=1, meta_threads=1)]
 
-@requires_root
-@pytest.mark.cluster_options(shards=1, meta_threads=1)
-def test_close_succeeds_beside_a_stat_on_a_low_bandwidth_link(stopped_cluster):
+IDLE_LINK_BUG = expect_failure("a stat misses a buffer when an upload first fills the link", strict=False)
+
+
+@pytest.fixture
+def connected_cluster(stopped_cluster):
     cluster = stopped_cluster
     partition.create_network_namespace(cluster)
     subprocess.run([*cluster.launcher, "ip", "link", "set", "lo", "mtu", "1500"], check=True)
     cluster.start_all()
     partition.restart_isolatable(cluster, cluster.get_process("mount-0"))
     (cluster.mounts[0] / "file").write_bytes(bytes(9 * MIB))  # Opens the connections.
-    with partition.slow_down_link(cluster, cluster.get_process("mount-0"), delay=0.3, bits_per_second=1e6):
+    return cluster
+
+
+def test_close_outlasts_the_retransmissions_on_a_distant_link(connected_cluster):
+    cluster = connected_cluster
+    content = os.urandom(500_000)
+    with partition.slow_down_link(cluster, cluster.get_process("mount-0"), delay=0.6, bits_per_second=1e6):
+        time.sleep(2)  # The send limiter resets its window.
+        (cluster.mounts[0] / "upload").write_bytes(content)
+    assert (cluster.mounts[1] / "upload").read_bytes() == content
+
+
+@pytest.mark.parametrize("delay", [pytest.param(0, marks=IDLE_LINK_BUG), 0.3])
+def test_close_succeeds_beside_a_stat_on_a_low_bandwidth_link(connected_cluster, delay):
+    cluster = connected_cluster
+    with partition.slow_down_link(cluster, cluster.get_process("mount-0"), delay=delay, bits_per_second=1e6):
         time.sleep(2)  # The send limiter resets its window.
         upload = start_call(get_errno, (cluster.mounts[0] / "upload").write_bytes, os.urandom(500_000))
         closes = []
