@@ -38,13 +38,24 @@ and `test_close_succeeds_beside_frequent_stats` failed in 2 of 251 and 9 of 250 
 | Scale the timeout with the measured round trip, as TCP does | Chosen |
 
 Each poll echoes the time of the previous response. The timeout is 16 times the highest round trip that two consecutive polls have reached in the last 10 s, between 1 and 8 s. One late poll does not count, because a pause causes that too.
-**Cost:** a mount that is paused while its round trip exceeds 62 ms delays calls on its buffered files for longer than 1 s.
+
+At first that applied to every link, so a paused mount on an idle link of 200 ms delayed a `stat` by 3.2 s, against the guaranteed 1.1 s. Distance alone loses no poll.
+So the longer timeout now needs evidence of a queue: that round trip must exceed the session's shortest one under this leader by 62 ms.
+A session whose link filled before its second poll then had no short sample, which a unit test showed. So the first poll echoes the response that has opened the session.
+
+**Cost:** a mount that is paused while its link is congested delays calls on its buffered files by up to 8 s. The shard gets the same messages from a healthy mount whose polls are lost in that queue,
+so it can keep either the 1.1 s or D1. It keeps D1, and the fault model says so. A distant mount is protected only from the first two delayed polls on, as a near one is.
 
 **What no timeout can fix.** If a link goes from idle to delaying an answer by 1 s, the shard has no sample yet, and sees the same as from a mount that was just cut off or slowed, for which it may wait only 1.1 s.
 That happened in 2 of 14 runs on a link that fell to 1 Mbit/s without added latency. The writer then gets its `ETIMEDOUT`, and the shard logs the request that went on.
 
 At 600 ms and 1 or 2 Mbit/s, `close` failed for another reason: TCP's retransmissions outlasted the 3 s that a data node gets, and the upload started again. A failed attempt that had been making progress did not count as progress,
 which is fixed. After that, 0 of 5 runs failed at 2 Mbit/s, and 2 of 5 at 1 Mbit/s.
+
+The next guess was that those 3 s did not count from the last progress. They did. A log of each failed attempt showed two timers that ignored the link: the 3 s without acknowledged bytes, and the 4 s of silence after which a connection is closed.
+While TCP repeats a lost segment, the peer receives nothing, and one retransmission timeout is about 2 s there. Each failure sent the chunk again, and after a close on a new connection.
+Both now last at least 7 retransmission timeouts, as estimated from the connection's round trip, and that minimum is at most 12 s. It changes nothing below a round trip of about 100 ms. `close` had failed in 4 of 4 runs on a loaded machine, and then in 1 of 18. That run lacked the early sample described above, which is its likely cause.
+**Cost:** a distant mount needs up to 12 s instead of 4 s to drop its connection to a silent server. The timeouts of its requests to shards are unchanged.
 
 ## A mutation was sent in a session that had probably expired
 

@@ -264,6 +264,9 @@ Task<> Session::Open() {
   }
   is_reachable_ = true;
   leader_clock_.AddSample(response->leader_time());
+  // The shard thus measures the round trip before the first upload can fill the link.
+  unechoed_time_ = response->leader_time();
+  poll_response_time_ = GetNow();
   id_ = response->session_id();
   open_request_id_ = 0;
   announced_term_ = std::max(announced_term_, response->term());

@@ -165,7 +165,10 @@ bool SessionTable::StartRecall(uint64_t session_id, Fid fid) {
 }
 
 Duration SessionTable::GetSilenceTimeout(const Session& session) const {
-  const Duration link_timeout = std::min(kSilentRoundTripCount * session.round_trips.GetPeakTime(), kSlowWriterTimeout);
+  // Distance alone loses no poll, so it must not extend the wait for a paused client.
+  const bool is_congested = kSilentRoundTripCount * session.round_trips.GetQueueDelay() > kMinSilenceTimeout;
+  const Duration link_timeout =
+      is_congested ? std::min(kSilentRoundTripCount * session.round_trips.GetPeakTime(), kSlowWriterTimeout) : 0s;
   return std::max({session_lease_duration_, kMinSilenceTimeout, link_timeout});
 }
 

@@ -369,6 +369,25 @@ TEST_F(CoherentWriteTest, StatWaitsLongerForAWriterOnACongestedLink) {
   EXPECT_EQ(HealAndClose(), pb::OK);
 }
 
+// Each message of `first_` takes longer than a sixteenth of the silence timeout, but none waits in a queue.
+class DistantWriterTest : public CoherentWriteTest {
+ protected:
+  void Configure() override {
+    world_.GetFabric().SetDelayFunction(
+        [this](const sim::Message& message) { return &message.source == first_.process ? 200ms : 0ms; });
+  }
+};
+
+TEST_F(DistantWriterTest, PauseDelaysAStatByAtMostTheGuaranteedTime) {
+  world_.RunFor(5s);
+  EXPECT_OK(Write(first_, handle_, 8, "a"));
+  first_.process->Pause();
+  world_.RunFor(200ms);  // Its last message arrives.
+  const TimePoint start_time = world_.GetNow();
+  EXPECT_OK(Run(second_, second_->GetAttributes(root_, fid_)));
+  EXPECT_LE(world_.GetNow() - start_time, 1100ms + 20ms);
+}
+
 class FastClockTest : public CoherentWriteTest {
  protected:
   void Configure() override { first_clock_.wall_offset = 1h; }
