@@ -133,6 +133,7 @@ struct CachedFile {
   bool was_written_since_size_reply = false;
   bool has_cached_append = false;  // A write with RWF_APPEND has gone through the page cache.
   bool has_failed_write = false;
+  bool has_running_write = false;  // Its caller holds the inode's lock.
   bool has_write_gap = false;      // The running write begins after max_size.
   bool has_partial_write = false;  // The running write covers a part of a page, which it may keep locked.
   // The kernel raises its size to written_end before the last write returns to writing_thread.

@@ -120,7 +120,9 @@ pb::PageState ContentInvalidator::UpdatePageState(Fid fid) {
   const bool is_dropping = file.content_drop && !file.content_drop->IsReady();
   // Without range drops, a changed page can be behind one that a fill keeps locked.
   const bool has_changed_pages = !file.range_drops.empty() || (is_dropping && !files_.MayBeMappedForWriting(fid));
-  const bool is_outdated = has_changed_pages || truncated_fids_.contains(fid) || (can_grow && file.IsSizeOutdated());
+  // LowerSize needs the inode's lock, which a write can hold until its timeout.
+  const bool is_lowering_size = truncated_fids_.contains(fid) && !file.has_running_write;
+  const bool is_outdated = has_changed_pages || is_lowering_size || (can_grow && file.IsSizeOutdated());
   if (!is_outdated) file.outdated_time.reset();
   state.set_has_pages(file.IsMappable() && is_dropping);
   // An update that is stuck delays only the first changes.

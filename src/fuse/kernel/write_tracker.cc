@@ -55,6 +55,7 @@ void WriteTracker::BeginWrite(Fid fid, const PageWrite& write) {
   file.has_direct_writer |= write.has_direct_flag;
   file.has_cached_append |= write.is_append && !write.is_direct;
   file.has_failed_write = file.has_regained_size = false;
+  file.has_running_write = true;
   file.has_write_gap = write.offset > file.max_size;
   file.has_partial_write = !write.is_direct && (write.offset % GetPageSize() != 0 || write.length % GetPageSize() != 0);
   file.writing_thread = write.thread;
@@ -65,7 +66,7 @@ void WriteTracker::BeginWrite(Fid fid, const PageWrite& write) {
 // The kernel then raises its size, which exposes the padding of a cached page where another mount may have written.
 Task<> WriteTracker::FinishWrite(Fid fid, PageWrite write) {
   CachedFile& file = files_.GetOpenFile(fid);
-  file.has_partial_write = false;
+  file.has_running_write = file.has_partial_write = false;
   if (!file.has_pages) co_return;
   const TimePoint deadline = GetNow() + (write.is_direct ? kInvalidationTimeout : kLockedPageTimeout);
   if (write.is_append || file.has_write_gap) {
@@ -91,7 +92,7 @@ Task<> WriteTracker::DropWrittenPages(Fid fid, uint64_t offset, uint64_t length,
 void WriteTracker::RecordFailedWrite(Fid fid) {
   CachedFile& file = files_.GetOpenFile(fid);
   file.has_failed_write = true;
-  file.has_partial_write = false;
+  file.has_running_write = file.has_partial_write = false;
   file.former_sizes.clear();
   file.written_end = 0;
 }
