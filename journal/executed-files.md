@@ -15,6 +15,9 @@ the uses that remain. It goes on as soon as the use has ended, and fails once th
 **Silent holders.** The two cases differ in what a wrong guess costs. A write would destroy a program that may still run, so it is refused until the session ends. Removing the file and copying it again always works.
 An execution changes nothing, and a mount that dies just after a `close` must not block the file, so it goes on.
 
+**False refusals.** A review found two. The kernel closes a script when its interpreter starts, and the interpreter keeps the handle open for reading. So the shard kept `USE_EXECUTE` for the whole job, and nobody could edit the script while
+that mount was silent. The end of an execution now travels with the next poll, as a close does. And a create always counted as `USE_WRITE`, also with `O_RDONLY`, as `flock` opens its file.
+
 **Cost.** No request without a conflict. A refusal takes 0.5 s. After a failover, an open for writing of a file with an execute bit waits for the sessions to attach: at most one poll and 1 s.
 
 **Tests.** `executed_file_test.cc`, `test_running_program_and_writer_exclude_each_other`.

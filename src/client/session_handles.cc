@@ -36,6 +36,11 @@ void SessionHandles::Release(Fid fid) {
   has_urgent_close_ |= handle.is_queried || handle.write_mode == pb::WRITE_SHARED;
 }
 
+// If this client falls silent, the shard refuses writes for an execution whose end it has not heard of.
+void SessionHandles::EndUse(Fid fid, pb::HandleUse use) {
+  if (--handles_.at(fid).use_counts.at(use) == 0 && use == pb::USE_EXECUTE) queried_fids_.insert(fid);
+}
+
 uint64_t SessionHandles::BeginRegistration(Fid fid) {
   Adopt(fid, ++last_sequence_);
   return last_sequence_;
@@ -97,7 +102,7 @@ bool SessionHandles::HasUrgentCloses() const { return has_urgent_close_ || close
 
 void SessionHandles::MoveClosesTo(pb::PollRequest& request) {
   for (const Fid fid : std::exchange(queried_fids_, {})) {
-    if (const auto handle = handles_.find(fid); handle != handles_.end())
+    if (const auto handle = handles_.find(fid); handle != handles_.end() && handle->second.reference_count != 0)
       handle->second.ReportUses(fid, *request.add_remaining_uses());
   }
   for (const auto& [fid, reservation] : std::exchange(ended_reservations_, {})) {

@@ -29,7 +29,7 @@ class SessionHandles {
 
   // Counts a use of the acquired handle of `fid`, from before its request is sent. USE_NONE is always registered.
   void BeginUse(Fid fid, pb::HandleUse use) { ++handles_.at(fid).use_counts.at(use); }
-  void EndUse(Fid fid, pb::HandleUse use) { --handles_.at(fid).use_counts.at(use); }
+  void EndUse(Fid fid, pb::HandleUse use);
   bool HasUse(Fid fid, pb::HandleUse use) const {
     return handles_.contains(fid) && handles_.at(fid).use_counts.at(use) != 0;
   }

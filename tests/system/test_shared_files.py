@@ -237,3 +237,10 @@ def test_running_program_and_writer_exclude_each_other(directories):
         with path.open("r+b"), raises_errno(errno.ETXTBSY):
             subprocess.run([other_path, os.devnull], check=True)
         subprocess.run([other_path, os.devnull], check=True)
+
+
+def test_creator_that_only_reads_does_not_prevent_an_execution(directories):
+    path, other_path = (directory / "program" for directory in directories)
+    with open(os.open(path, os.O_RDONLY | os.O_CREAT), "rb"):  # As flock(1) opens its file.
+        shutil.copy("/bin/true", other_path)
+        subprocess.run([other_path], check=True)

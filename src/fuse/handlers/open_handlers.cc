@@ -52,8 +52,9 @@ Task<Result<OpenedFile>> OpenHandlers::OpenExisting(const Caller& caller, Fid fi
 // The kernel has just found the name absent, but another mount may create or remove it at any time.
 Task<Result<OpenedFile>> OpenHandlers::CreateOrOpen(const Caller& caller, Fid parent, const std::string& name,
                                                     mode_t mode, int flags) {
+  const pb::HandleUse use = (flags & O_ACCMODE) == O_RDONLY ? pb::USE_NONE : pb::USE_WRITE;
   for (int attempt = 0; attempt < kMaxCreateAttempts; ++attempt) {
-    Result<OpenedFile> created = co_await client_.CreateFile(caller, parent, name, mode);
+    Result<OpenedFile> created = co_await client_.CreateFile(caller, parent, name, mode, use);
     if (created.code() == pb::STALE) co_return pb::NOT_FOUND;
     if (created.code() != pb::ALREADY_EXISTS || (flags & O_EXCL) != 0) co_return created;
     const Result<InodeInfo> existing = co_await client_.LookupForTraversal(caller, parent, name);

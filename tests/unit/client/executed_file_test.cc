@@ -1,3 +1,4 @@
+#include "common/lease_terms.h"
 #include "unit/client/client_fixture.h"
 
 namespace firn {
@@ -68,6 +69,16 @@ TEST_F(ExecutedFileTest, ProgramOfASilentClientIsProtectedUntilItsSessionEnds) {
   second_.process->Pause();
   EXPECT_EQ(TryOpen(first_, kWriteAccess), pb::TEXT_BUSY);
   world_.RunFor(35s);
+  EXPECT_EQ(TryOpen(first_, kWriteAccess), pb::OK);
+}
+
+// The kernel closes a script when its interpreter starts, which then keeps it open for reading.
+TEST_F(ExecutedFileTest, ScriptOfASilentClientStaysWritable) {
+  const FileHandle script = StartProgram();
+  Open(second_, fid_, kReadAccess);
+  EXPECT_OK(Run(second_, second_->Close(script)));
+  world_.RunFor(kMaxSessionPollDuration + 1s);
+  second_.process->Pause();
   EXPECT_EQ(TryOpen(first_, kWriteAccess), pb::OK);
 }
 
