@@ -11,3 +11,6 @@
 **Cost.** None.
 
 **Test.** `test_stat_beside_a_write_shows_a_truncation`.
+
+**A later regression.** Once a mount lowered its kernel's size on the announcement of a truncation, the truncation waited for that. It needs the inode's lock, so beside a blocked write the truncation took 5 s, and the write of this test then timed out.
+A mount with a running write now reports no outdated size. Its `FIONREAD` shows the truncation when that write has ended.
