@@ -118,7 +118,21 @@ fits after it, and it passes its start time on to the locks that it may wait for
 
 **A probe cannot see a waiter.** Behind one `write` of 200 MiB it blocks whether or not a `futimens` waits too. Treating the probe as the waiter would make every
 write of over 13 s short, with nobody waiting. So a search remains, but only for a file that has been stalled for 1 s, and only among its own callers' processes.
-It reads neither `wchan` nor the callers' memory.
+It reads no `wchan`, and a caller's memory only for the source path of a `link`.
+
+A model's independent test put the waiter into another process than the writers, and four calls then took over 30 s:
+
+| Call | Cause | Outcome |
+| --- | --- | --- |
+| `link` to `a/b/c/new` | The lookups of the new path displaced the source from the thread's last two | Fixed: the record keeps the last regular file |
+| `link` of `/proc/self/fd/N` | The source has no lookup | Fixed: a thread whose last lookup found nothing is a candidate, and its path names the descriptor |
+| `fchmod` of an inherited descriptor, and `chmod` of a cached name | The process has sent no request | Open. Only a scan of all threads finds it, and neither call holds a directory's lock |
+
+Behind one large write, the `link` now takes about 20 s. Behind 150 synchronous writers it waits 21 to 26 s, and twice exceeded 30 s on an overloaded machine. Counting its
+path walk did not change that; the walk takes only 2 s.
+
+The same test found two limits of the probes. That of the rename lock needs the mount point, so on a covered mount one series of slow renames counts as a queue. And by
+their patches, Linux 6.19 to 7.1 checked for a directory before they took the lock, until a revert in July 2026. The test at the start refuses those kernels.
 
 **`chmod` behind synchronous writes.** Writes that made progress never failed for a `chmod`, so one that could not be restarted broke the bound. Now every waiter
 ends them after 21 s. It was 24 s at first, which left too little for the call's path walk and its own request in a run of the whole suite. With dirty mapped pages that still took over 30 s, twice:

@@ -16,6 +16,7 @@ All are from reading, unless the row says otherwise.
 | A `stat` is outdated if it and another mount's change both fit between the permission check of a `truncate` and its request, and no truncation has preceded that one | `bug-stat-beside-truncation.md` |
 | In a cold start beside a dead mount, a change that was in flight still gives `ETIMEDOUT` after 10 s | `bug-cold-start-fails-waiting-calls.md` |
 | A restore's report cannot name files that were created after the backup and never archived | `bug-adopted-name-conflicts.md` |
+| Observed twice in about 35 runs on an overloaded machine: another process's `link` behind 150 synchronous writers of 0.4 s each took over 30 s. It usually waits 21 to 26 s there, and a `chmod` 15 s. The cause of that difference is unknown | `lock-queues.md` |
 | A detached or covered mount gives `EIO` for a shortened file if it is read-only or the caller is untraceable | `docs/mount.md` |
 | Of a 32-bit program's calls the mount recognizes only `lseek` and `ftruncate`, and only on x86 | |
 | A queued restore ignores a rejected copy whose node returns on its right disk. An archive node that cannot sync its catalog blocks all purges. A mount without data nodes keeps an exited holder's lock | |

@@ -21,7 +21,7 @@ from support.marks import expect_failure, requires_root
 from support.partition import create_network_namespace, get_port, slow_down_packets
 from support.processes import throttle_process
 from support.timed_calls import CALL_TIMEOUT, MNT_FORCE, time_calls
-from support.waiting import call_within, start_call
+from support.waiting import call_within, start_blocking_call, start_call
 
 pytestmark = [requires_root, pytest.mark.cluster_options(shards=1, meta_nodes=1, data_nodes=1, mounts=2, movers=1)]
 
@@ -29,6 +29,9 @@ FILE_SIZE = 256 * KIB
 THREAD_COUNT = 3
 UNTRACEABLE_DESCRIPTOR_CALL = expect_failure(
     "an untraceable call on a descriptor waits for a whole write", strict=False
+)
+INHERITED_DESCRIPTOR_CALL = expect_failure(
+    "a call on an inherited descriptor waits for a whole write of another process", raises=AssertionError
 )
 BLOCK = b"y" * (3 * MIB)
 
@@ -190,6 +193,42 @@ def test_chmod_ends_behind_synchronous_writes_that_succeed(stopped_cluster, call
     assert get_errno_behind_synchronous_writes(stopped_cluster, "chmod") in (0, errno.EAGAIN)
 
 
+# Statements of a process that has inherited `descriptor`, and whose working directory holds the file.
+OTHER_PROCESS_CALLS = {
+    "link": "os.link('file', 'a/b/c/link')",
+    "link_of_descriptor": "os.link(f'/proc/self/fd/{descriptor}', 'a/b/c/link', src_dir_fd=descriptor)",
+    "fchmod": "os.fchmod(descriptor, 0o640)",
+}
+
+
+@pytest.mark.parametrize(
+    ("callers", "waiter"),
+    [
+        ("traceable", "link"),
+        ("untraceable", "link"),
+        ("traceable", "link_of_descriptor"),
+        pytest.param("traceable", "fchmod", marks=INHERITED_DESCRIPTOR_CALL),
+    ],
+)
+def test_call_of_another_process_ends_behind_a_large_write(stopped_cluster, callers, waiter):
+    """The write alone would take over 35 s."""
+    cluster = stopped_cluster
+    cluster.denies_tracing = callers == "untraceable"
+    program = "import os, sys; descriptor = int(sys.argv[1]); print(); input(); "
+    program += f"{OTHER_PROCESS_CALLS[waiter]}; print('done')"
+    with start_with_slow_uploads(cluster), time_calls(cluster) as calls:
+        (cluster.mounts[1] / "a/b/c").mkdir(parents=True)
+        descriptor = calls.open_file(cluster.mounts[0] / "file", os.O_CREAT | os.O_WRONLY)
+        # Without -I, the imports would look up names in the working directory.
+        options = {"cwd": cluster.mounts[0], "pass_fds": [descriptor], "stdin": PIPE, "stdout": PIPE}
+        process = cluster.spawn(sys.executable, "-I", "-u", "-c", program, descriptor, **options)
+        process.stdout.readline()
+        start_blocking_call(os.write, descriptor, bytes(250 * MIB))
+        time.sleep(1)
+        os.write(process.stdin.fileno(), b"\n")
+        assert call_within(CALL_TIMEOUT, process.stdout.readline) == b"done\n"
+
+
 def test_chmod_ends_behind_synchronous_writes_that_cannot_be_restarted(cluster):
     assert get_errno_behind_synchronous_writes(cluster, "chmod", os.O_DIRECT) in (0, errno.EAGAIN)
 
@@ -331,6 +370,22 @@ def test_write_that_yields_the_lock_stores_exactly_its_count(stopped_cluster, ca
     assert 0 < count < len(content)
     for mount in stopped_cluster.mounts:
         assert_same_bytes((mount / "file").read_bytes(), content[:count])
+
+
+@expect_failure("another process's chmod of a cached name waits for a whole write", raises=AssertionError)
+def test_chmod_of_a_cached_name_ends_behind_a_large_write(stopped_cluster):
+    """The name is cached just before the write, so the chmod sends no lookup."""
+    cluster = stopped_cluster
+    program = "import os, sys; print(); input(); os.chmod(sys.argv[1], 0o640)"
+    with start_with_slow_uploads(cluster), time_calls(cluster) as calls, mount_with_cached_names(cluster) as mount:
+        path = mount / "file"
+        process = cluster.spawn(sys.executable, "-u", "-c", program, path, stdin=PIPE, stdout=PIPE)
+        process.stdout.readline()
+        (cluster.mounts[1] / "file").touch()
+        descriptor = calls.open_file(path, os.O_WRONLY)
+        start_blocking_call(os.write, descriptor, bytes(250 * MIB))
+        calls.start_call(process.communicate, b"\n")
+        calls.wait_for_errnos()
 
 
 def test_waiter_is_found_while_proc_blocks_for_another_process(stopped_cluster):

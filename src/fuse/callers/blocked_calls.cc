@@ -4,8 +4,10 @@
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
+#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
+#include "fuse/callers/thread_memory.h"
 #include "runtime/kernel.h"
 #include "runtime/proc_files.h"
 #include "runtime/worker_pool.h"
@@ -22,10 +24,10 @@ struct statx ReadCachedStatus(const std::filesystem::path& path) {
   return status;
 }
 
-// The file of the descriptor in the first argument, or 0 if that is not on the mount.
-Fid FindFileOfCall(pid_t thread, const SystemCall& call, const std::filesystem::path& mount_point) {
+// The file of `descriptor`, or 0 if that is not on the mount.
+Fid FindFileOfDescriptor(pid_t thread, uint64_t descriptor, const std::filesystem::path& mount_point) {
   const struct statx mount = ReadCachedStatus(mount_point);
-  const struct statx file = ReadCachedStatus(fmt::format("/proc/{}/fd/{}", thread, call.arguments[0]));
+  const struct statx file = ReadCachedStatus(fmt::format("/proc/{}/fd/{}", thread, descriptor));
   return file.stx_dev_major == mount.stx_dev_major && file.stx_dev_minor == mount.stx_dev_minor ? file.stx_ino : 0;
 }
 
@@ -39,6 +41,20 @@ bool UsesDescriptor(const SystemCall& call) {
          (call.number == SYS_fchownat && (call.arguments[4] & AT_EMPTY_PATH) != 0);
 }
 
+// The descriptor whose file `call` needs. A link names one with an empty path, or with a path such as /proc/self/fd/3.
+std::optional<uint64_t> FindDescriptor(pid_t thread, const SystemCall& call) {
+  if (UsesDescriptor(call)) return call.arguments[0];
+  if (!call.IsLink()) return std::nullopt;
+  const std::filesystem::path source = ReadPath(thread, call.arguments[call.number == SYS_linkat ? 1 : 0]);
+  if (source.empty() && call.number == SYS_linkat && (call.arguments[4] & AT_EMPTY_PATH) != 0) return call.arguments[0];
+  const std::filesystem::path directory = source.parent_path();
+  const bool is_descriptor_directory =
+      directory == "/dev/fd" || (directory.native().starts_with("/proc/") && directory.filename() == "fd");
+  uint64_t descriptor = 0;
+  if (is_descriptor_directory && absl::SimpleAtoi(source.filename().native(), &descriptor)) return descriptor;
+  return std::nullopt;
+}
+
 }  // namespace
 
 Task<std::vector<BlockedCall>> ListBlockedCalls(pid_t thread, bool includes_process,
@@ -48,9 +64,9 @@ Task<std::vector<BlockedCall>> ListBlockedCalls(pid_t thread, bool includes_proc
     for (const pid_t candidate : includes_process ? GetKernel().ListThreads(thread) : std::vector{thread}) {
       if (ReadProcFile(candidate, "status").find("\nState:\tD") == std::string::npos) continue;
       const SystemCall call = ParseSystemCall(ReadProcFile(candidate, "syscall"));
-      const bool uses_descriptor = UsesDescriptor(call);
-      calls.push_back(
-          {candidate, call, uses_descriptor, uses_descriptor ? FindFileOfCall(candidate, call, mount_point) : 0});
+      const std::optional<uint64_t> descriptor = FindDescriptor(candidate, call);
+      const Fid fid = descriptor ? FindFileOfDescriptor(candidate, *descriptor, mount_point) : 0;
+      calls.push_back({candidate, call, descriptor.has_value(), fid});
     }
     return calls;
   };
@@ -72,7 +88,7 @@ Task<Fid> FindWrittenFile(pid_t thread, std::filesystem::path mount_point) {
     constexpr std::array kNumbers = {SYS_write, SYS_pwrite64, SYS_writev, SYS_pwritev, SYS_pwritev2};
     const SystemCall call = ParseSystemCall(ReadProcFile(thread, "syscall"));
     const bool is_write = std::ranges::find(kNumbers, call.number) != kNumbers.end();
-    return is_write ? FindFileOfCall(thread, call, mount_point) : 0;
+    return is_write ? FindFileOfDescriptor(thread, call.arguments[0], mount_point) : 0;
   });
 }
 

@@ -11,7 +11,7 @@ namespace firn {
 struct BlockedCall {
   pid_t thread = 0;
   SystemCall call;
-  bool uses_descriptor = false;  // The call needs the lock or the pages of the file of its first argument.
+  bool uses_descriptor = false;  // The call needs the lock or the pages of the file of a descriptor.
   Fid fid = 0;                   // That file, if it is on this mount.
 };
 

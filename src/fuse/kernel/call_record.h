@@ -76,6 +76,10 @@ class CallRecord : public std::enable_shared_from_this<CallRecord> {
   Lookups ListLookups() const { return {&last_lookup_, &lookup_of_previous_name_}; }
   bool HasLookups() const { return last_lookup_.key.first != 0; }
   bool HasLookedUpAllNames(const Change& change) const;
+  // The last lookup has found no entry, as that of a link's new name does.
+  bool HasAbsentName() const { return HasLookups() && last_lookup_.node == 0; }
+  // The last regular file among all lookups. A link's source precedes those of the path of its new name.
+  Fid last_regular_file = 0;
 
   // ---- The retry of a call that changes names.
 

@@ -8,6 +8,8 @@ namespace {
 
 constexpr Duration kCheckInterval = 100ms;
 constexpr Duration kProcessSearchInterval = 2s;
+// Covers the detection of a stall, and the search that follows it.
+constexpr Duration kMaxLinkSearchDelay = 10s;
 // A lock without a request for this long has no queue.
 constexpr Duration kMinWait = 200ms;
 constexpr Duration kStallDuration = 1s;
@@ -31,6 +33,14 @@ constexpr Duration kMaxRenameWait = 6s;
 constexpr Duration kMaxWaitBeforeProbe = 2 * LockQueueMonitor::kProbeInterval;
 // For the remaining writebacks of a truncation. No request shows the end of that call.
 constexpr Duration kOverdueHolderDuration = 2s;
+
+// The call of `thread`, if it is blocked and may be a link.
+Task<std::vector<BlockedCall>> ListBlockedLinks(pid_t thread, std::filesystem::path mount_point) {
+  std::vector<BlockedCall> calls =
+      co_await ListBlockedCalls(thread, /*includes_process=*/false, std::move(mount_point));
+  std::erase_if(calls, [](const BlockedCall& blocked) { return !blocked.call.IsLink() && !blocked.call.IsUnknown(); });
+  co_return calls;
+}
 
 }  // namespace
 
@@ -168,7 +178,14 @@ Task<std::vector<BlockedCall>> InodeLockMonitor::ListCandidates() {
     users.insert(file.last_thread);
     for (const auto& [thread, waiter] : file.waiters) threads.insert(thread);
   }
+  std::vector<Task<std::vector<BlockedCall>>> reads;
+  const bool searches_processes = GetNow() - process_search_time_ >= kProcessSearchInterval;
   calls_.VisitRecords([&](const CallRecord& call) {
+    // The last lookups of a link need not include its source.
+    if (searches_processes && call.HasAbsentName() && call.running_request_count == 0 &&
+        GetNow() - call.reply_time < kMaxLinkSearchDelay) {
+      reads.push_back(ListBlockedLinks(call.GetThread(), mount_point_));
+    }
     for (const CallRecord::LookupResult* lookup : call.ListLookups()) {
       const auto file = files_.find(lookup->fid);
       if (file == files_.end() || GetNow() >= file->second.stall_end) continue;
@@ -179,10 +196,9 @@ Task<std::vector<BlockedCall>> InodeLockMonitor::ListCandidates() {
     }
   });
 
-  std::vector<Task<std::vector<BlockedCall>>> reads;
   for (const pid_t thread : threads)
     reads.push_back(ListBlockedCalls(thread, /*includes_process=*/false, mount_point_));
-  if (GetNow() - process_search_time_ >= kProcessSearchInterval) {
+  if (searches_processes) {
     process_search_time_ = GetNow();
     absl::btree_set<pid_t> processes;
     for (const pid_t thread : users) processes.insert(co_await FindProcess(thread));
@@ -210,7 +226,10 @@ void InodeLockMonitor::UpdateWaiters(Fid fid, File& file, std::span<const Blocke
     if (record != nullptr && (record->running_request_count > 0 || record->reply_time >= search_time)) continue;
     const auto lookups = record != nullptr ? record->ListLookups() : CallRecord::Lookups();
     const bool has_two_names = call.IsRename() || call.IsLink() || call.IsUnknown();
-    const bool has_lookup = record != nullptr && (lookups[0]->fid == fid || (has_two_names && lookups[1]->fid == fid));
+    const bool may_be_link = record != nullptr && record->HasAbsentName() && (call.IsLink() || call.IsUnknown());
+    const bool has_lookup =
+        (may_be_link && (blocked.uses_descriptor ? blocked.fid : record->last_regular_file) == fid) ||
+        (record != nullptr && (lookups[0]->fid == fid || (has_two_names && lookups[1]->fid == fid)));
     const bool is_path_call = !blocked.uses_descriptor &&
                               (call.IsUnknown() ? has_lookup && record->may_wait_for_inode : call.MayWaitForInode());
     if (blocked.fid != fid && !(is_path_call && (has_lookup || (cached_name != nullptr && !call.IsRemoval()))))
