@@ -14,4 +14,4 @@
 | Trace the other threads too | The signal wakes them all the same, and a partial write cannot be restarted |
 | Make the thread enter a sleep, and detach | Its registers would be lost if the mount died |
 
-**Test.** `test_exit_of_a_child_interrupts_no_other_thread` asserts that a `read`, and a page fault under `restore_on_open`, interrupt nothing.
+**Test.** `test_exit_of_a_child_interrupts_no_other_thread` asserts that a `read`, and a page fault under `restore_on_open`, interrupt nothing. Its plain page fault is an expected failure.

@@ -27,6 +27,7 @@ still lost data. The mount cannot detect the loss: `fuse_read_in` has no address
 | `EFAULT` if the buffer is unknown and the process has a shared, writable mapping on Firn | Chosen for the rest. Also if `/proc/PID/maps` is unreadable. It refuses some reads into ordinary memory; a new descriptor of the restored file is cached, and works |
 
 **No fix** exists for an `O_DIRECT` read from another file system, or from a mount with another `/dev/fuse` inode: the mapped file's mount gets no request, and cannot see a pin.
+`test_direct_read_of_a_block_device_reaches_a_mapping` shows that loss with a loop device; without the other mount's write, the same read is stored.
 
 **Cost.** While a mount has a file with cached pages open with `O_RDWR`, or another mount on the machine has any file open so, each uncached read request queries its caller's mappings. If the caller has a shared, writable one on Firn, it also reads three files in `/proc`. A mapped buffer takes three more copies. The query raised the median of a 4 KiB read from 51 to 105 us. With the three files, on a loaded machine, a read of 4 KiB took 1.2 ms instead of 0.2 ms, and 4.2 ms in a process with 3,000 mappings.
 

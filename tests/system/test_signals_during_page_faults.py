@@ -7,8 +7,9 @@ import time
 import pytest
 
 from support.files import MIB
-from support.marks import requires_root
+from support.marks import expect_failure, requires_root
 
+BUG = "while the main thread waits in a page fault, an ignored signal shortens another thread's write to a pipe"
 WRITE_BESIDE_WAIT = """
 import mmap, os, subprocess, sys, threading, time
 threading.Thread(target=os.write, args=(1, bytes(2**20))).start()
@@ -23,7 +24,12 @@ os.read(descriptor, 1) if sys.argv[2] == "read" else mapping[0]
 @requires_root
 @pytest.mark.cluster_options(meta_nodes=1, data_nodes=1, movers=1, shards=1)
 @pytest.mark.parametrize(
-    "wait_kind", ["read", pytest.param("fault", marks=pytest.mark.cluster_options(restore_on_open=True))]
+    "wait_kind",
+    [
+        "read",
+        pytest.param("open", marks=pytest.mark.cluster_options(restore_on_open=True)),
+        pytest.param("fault", marks=expect_failure(BUG, raises=AssertionError)),
+    ],
 )
 def test_exit_of_a_child_interrupts_no_other_thread(cluster, wait_kind):
     cluster.create_released_file("file", MIB)

@@ -10,10 +10,12 @@ import pytest
 from support import partition
 from support.errors import get_errno
 from support.files import MIB
-from support.marks import requires_root
+from support.marks import expect_failure, requires_root
 from support.users import GROUP_MEMBER
 
 pytestmark = [requires_root, pytest.mark.cluster_options(shards=1, meta_nodes=1, data_nodes=1, mounts=2, movers=1)]
+
+UNTRACEABLE_ACCESS = expect_failure("an untraceable access(2) uses the former group during a long write")
 
 
 def create_group_file(cluster):
@@ -41,7 +43,7 @@ def test_former_group_member_cannot_open_a_released_file(cluster, access_mode):
         (1, True, True),
         (12 * MIB, False, True),
         (12 * MIB, True, False),
-        (12 * MIB, True, True),
+        pytest.param(12 * MIB, True, True, marks=UNTRACEABLE_ACCESS),
     ],
 )
 def test_former_group_member_has_no_access_during_a_long_write(
@@ -62,5 +64,4 @@ def test_former_group_member_has_no_access_during_a_long_write(
         has_access = calls_access and GROUP_MEMBER.call(os.access, paths[0], os.R_OK)
         error = GROUP_MEMBER.call(get_errno, os.open, paths[0], os.O_RDONLY)
         assert writer.wait(timeout=60) == 0
-    assert error == errno.EACCES
-    assert not has_access or (is_untraceable and write_size > 1)  # The mount cannot tell that access(2) from stat(2).
+    assert (has_access, error) == (False, errno.EACCES)

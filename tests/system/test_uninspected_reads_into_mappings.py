@@ -1,20 +1,22 @@
 """Reads of a released file into a shared mapping, by calls whose registers do not show the buffer."""
 
+import contextlib
 import ctypes
 import errno
 import mmap
 import os
 import platform
 import struct
+import subprocess
 import threading
 
 import pytest
 
 from support.aio import SYSTEM_CALL_NUMBERS, call_kernel
 from support.errors import get_errno
-from support.files import KIB, MIB, assert_same_bytes
+from support.files import KIB, MIB, assert_same_bytes, write_file
 from support.io_uring import IoUring
-from support.marks import requires_root
+from support.marks import expect_failure, requires_root
 from support.waiting import start_call
 
 IOCB_CMD_PREAD = 0
@@ -90,3 +92,39 @@ def test_read_into_a_mapping_is_stored_or_fails(stopped_cluster, method, has_wri
         return
     assert reader.result(timeout=60) == READ_SIZE
     assert_same_bytes(remote_path.read_bytes()[:READ_SIZE], content)
+
+
+@expect_failure("io_uring's uncached reads give EFAULT in a process that has a writable mapping", raises=OSError)
+def test_io_uring_reads_into_ordinary_memory_beside_a_mapping(directory):
+    content = write_file(directory / "source", READ_SIZE)
+    write_file(directory / "mapped", READ_SIZE)
+    with (directory / "mapped").open("r+b") as file, mmap.mmap(file.fileno(), 0) as mapping, IoUring() as ring:
+        mapping[0] = 0
+        with open(os.open(directory / "source", os.O_RDONLY | os.O_DIRECT), "rb") as source:
+            assert ring.read(source.fileno(), READ_SIZE, 0) == content
+
+
+@requires_root
+@pytest.mark.cluster_options(meta_nodes=1, data_nodes=1, movers=1, shards=1)
+@expect_failure("an invalidation loses another file system's direct read into a mapping", raises=AssertionError)
+def test_direct_read_of_a_block_device_reaches_a_mapping(cluster):
+    """The device's backing file is released, so its read stays pending while the buffer is pinned."""
+    content = cluster.create_released_file("image", MIB)
+    output_path, remote_path = (mount / "output" for mount in cluster.mounts)
+    with contextlib.ExitStack() as stack:
+        output = stack.enter_context(output_path.open("w+b", buffering=0))
+        output.truncate(4 * MIB)
+        mapping = stack.enter_context(mmap.mmap(output.fileno(), READ_SIZE))
+        with cluster.pause_archive():
+            command = ["losetup", "--find", "--show", "--read-only", cluster.mounts[1] / "image"]
+            device = subprocess.check_output(command, text=True).strip()
+            stack.callback(subprocess.run, ["losetup", "--detach", device], check=True)
+            source = stack.enter_context(open(os.open(device, os.O_RDONLY | os.O_DIRECT), "rb"))
+            read = start_call(os.preadv, source.fileno(), [mapping], 0)
+            cluster.wait_until_restoring(cluster.mounts[1] / "image")
+            with remote_path.open("r+b", buffering=0) as file:
+                os.pwrite(file.fileno(), b"x", 3 * MIB)
+            output_path.stat()
+        byte_count = read.result(timeout=60)
+        mapping.flush()
+    assert_same_bytes(remote_path.read_bytes()[:READ_SIZE], content[:byte_count])

@@ -15,7 +15,7 @@ import test_rename_races as races
 import test_slow_clients as slow_clients
 from support import partition
 from support.errors import get_errno
-from support.marks import requires_root
+from support.marks import expect_failure, requires_root
 from support.users import GROUP_MEMBER, OWNER
 from support.waiting import map_in_parallel, start_call
 
@@ -93,6 +93,24 @@ def test_open_follows_root_squash(untracing_mounts):
     assert get_errno((untracing_mounts[0] / "secret").read_bytes) == errno.EACCES
 
 
+@expect_failure("access by an untraceable root ignores root squash", raises=AssertionError)
+@pytest.mark.cluster_options(root_squash=True)
+def test_access_follows_root_squash(untracing_mounts):
+    OWNER.call(os.mknod, untracing_mounts[0] / "secret", 0o600)
+    assert not os.access(untracing_mounts[0] / "secret", os.R_OK)
+
+
+@expect_failure("an untraceable path usually waits for a directory's change that a paused mount delays", strict=False)
+@pytest.mark.cluster_options(
+    lease_duration=f"{slow_clients.LEASE_SECONDS}s",
+    session_lease_duration=f"{slow_clients.SESSION_LEASE_SECONDS}s",
+    mounts=3,
+)
+@pytest.mark.usefixtures("untracing_mounts")
+def test_paused_mount_delays_only_calls_on_its_name(stopped_cluster):
+    slow_clients.test_paused_mount_delays_only_calls_on_its_name_and_only_for_its_session_lease(stopped_cluster)
+
+
 def test_slow_mount_opens_a_file_that_keeps_being_replaced(stopped_cluster):
     stopped_cluster.denies_tracing = True
     slow_clients.test_slow_mount_opens_a_file_that_keeps_being_replaced(stopped_cluster)
@@ -102,14 +120,13 @@ def test_calls_do_not_queue_behind_moves_of_dentries(untracing_mounts):
     races.test_calls_do_not_queue_behind_the_timeouts_of_cached_directories(untracing_mounts)
 
 
-def test_former_ancestor_is_renamed_to_its_own_name_or_fails(untracing_mounts):
-    error_number = get_errno(moved_directories.test_former_ancestor_can_be_renamed_to_its_own_name, untracing_mounts)
-    assert error_number in (0, errno.EINVAL, errno.ENOTEMPTY)
+def test_former_ancestor_can_be_renamed_to_its_own_name(untracing_mounts):
+    moved_directories.test_former_ancestor_can_be_renamed_to_its_own_name(untracing_mounts)
 
 
-def test_former_ancestor_is_moved_below_a_descriptor_or_fails(untracing_mounts):
-    move = moved_directories.test_former_ancestor_can_be_moved_below_an_outdated_descriptor
-    assert get_errno(move, untracing_mounts, 0, "target") in (0, errno.EINVAL)
+@expect_failure("an untraceable rename beside a moved directory gets the kernel's EINVAL", raises=OSError)
+def test_former_ancestor_can_be_moved_below_a_descriptor(untracing_mounts):
+    moved_directories.test_former_ancestor_can_be_moved_below_an_outdated_descriptor(untracing_mounts, 0, "target")
 
 
 def test_locks_on_several_moved_directories_exclude(untracing_mounts):

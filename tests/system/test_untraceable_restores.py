@@ -6,6 +6,7 @@ import os
 import signal
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import pytest
@@ -18,6 +19,7 @@ from support.waiting import call_within, start_call, wait_until
 
 pytestmark = [requires_root, pytest.mark.cluster_options(shards=1, meta_nodes=1, data_nodes=1, mounts=2, movers=1)]
 
+RESTORE_SECONDS = 8
 FILE_SIZE = 32 * KIB
 READ_MAPPING = """
 import mmap, os, signal, sys
@@ -58,6 +60,7 @@ def test_copy_waits_for_a_long_restore(cluster, copy_file):
     with cluster.pause(*cluster.list_processes("mover")):
         copy = start_call(copy_file, cluster.mounts[0] / "file", cluster.mounts[0] / "copy")
         cluster.wait_until_restoring(cluster.mounts[0] / "file")
+        time.sleep(RESTORE_SECONDS)
     copy.result(timeout=60)
     assert_same_bytes((cluster.mounts[0] / "copy").read_bytes(), content)
 

@@ -78,7 +78,7 @@ TEST_F(LockQueueMonitorTest, LongQueueIsBoundedAndMakesProgress) {
     StartThreads(200, {.duration = duration, .fails = duration == 10s}, 50);
     JoinThreads();
     EXPECT_LE(max_duration_, 21s);
-    EXPECT_GT(admitted_count_, 0);
+    EXPECT_GT(admitted_count_, duration == 10s ? 0 : 1);
   }
 }
 
@@ -87,6 +87,8 @@ TEST_F(LockQueueMonitorTest, HoldersThatWaitForACpuDoNotHideAQueue) {
     StartThreads(1, {.cpu_wait = 600ms});
     StartThreads(9, {});
   }
+  world_.RunFor(15s);
+  EXPECT_GT(rejected_count_, 0);
   JoinThreads();
   EXPECT_LE(max_duration_, 25s);
 }
@@ -183,6 +185,15 @@ TEST_F(LockQueueMonitorTest, BacklogAgeFollowsTheQueueAndEnds) {
   JoinThreads();
   EXPECT_GE(monitor_.GetBacklogAge(), 3s);
   world_.RunFor(LockQueueMonitor::kMaxWait);
+  EXPECT_EQ(monitor_.GetBacklogAge(), 0s);
+}
+
+TEST_F(LockQueueMonitorTest, ShortBacklogAgeEndsAfterFiveTimesItsDuration) {
+  StartThreads(1, {.duration = 100ms});
+  JoinThreads();
+  world_.RunFor(499ms);
+  EXPECT_EQ(monitor_.GetBacklogAge(), 100ms);
+  world_.RunFor(1ms);
   EXPECT_EQ(monitor_.GetBacklogAge(), 0s);
 }
 
