@@ -44,7 +44,7 @@ So the longer timeout now needs evidence of a queue: that round trip must exceed
 A session whose link filled before its second poll then had no short sample, which a unit test showed. So the first poll echoes the response that has opened the session.
 
 **Cost:** a mount that is paused while its link is congested delays calls on its buffered files by up to 8 s. The shard gets the same messages from a healthy mount whose polls are lost in that queue,
-so it can keep either the 1.1 s or D1. It keeps D1, and the fault model says so. A distant mount is protected only from the first two delayed polls on, as a near one is.
+so it can keep either the 1.1 s or D1. It keeps D1. The guarantee stands, so this is a known issue; its test shows a wait of 6.4 to 6.8 s in 9 of 20 runs. A distant mount is protected only from the first two delayed polls on, as a near one is.
 
 **What no timeout can fix.** If a link goes from idle to delaying an answer by 1 s, the shard has no sample yet, and sees the same as from a mount that was just cut off or slowed, for which it may wait only 1.1 s.
 That happened in 2 of 14 runs on a link that fell to 1 Mbit/s without added latency. The writer then gets its `ETIMEDOUT`, and the shard logs the request that went on.

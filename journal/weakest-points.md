@@ -1,6 +1,6 @@
 # Where the system stands
 
-2027-01-09. The README's known issues list each open fault that has a test. Each `bug-*.md` here has one fix. The figures in
+2027-01-10. The README's known issues list each open fault that has a test. Each `bug-*.md` here has one fix. The figures in
 `docs/performance.md` and `docs/scale.md` are from 0.2.0, and `audit.md` has every audit run.
 
 ## Faults without a test
@@ -9,6 +9,10 @@ All are from reading, unless the row says otherwise.
 
 | Effect | Where |
 | --- | --- |
+| A back end whose `list` always omits a volume hides it from a node without a catalog, and a restore then omits its files without a report. With a `stat` slower than 0.5 s, a release accepts an answer of up to 2 minutes ago. Recalls wait once running downloads have reserved the spool | `archive-backend-faults.md` |
+| A lost index is not uploaded again. A rolled-back spool file can overwrite a longer object that has no index | `archive-backend-faults.md` |
+| A diverged replica that leads for all of `purge_delay` still has a chunk destroyed. Removing millions of empty directories can fill the metadata disks' reserve | |
+| `firn upgrade finalize` does not see a mount that is cut off until its sessions expire. Open files count toward no pin limit. A metadata outage of over 10 s restarts running transfers | |
 | Observed once on an overloaded machine: `RENAME_NOREPLACE` gave `EEXIST` for a target that another mount had created after it had removed the source. Probably the caller got no CPU for 10 ms between its two lookups | `kMaxLookupGap` |
 | Observed: `firn fsck` failed for a minute after the removal of a node whose imported volume had been retired (once; four later attempts did not reproduce it) | |
 | Observed: beside idle drives, a reader waited 14 s behind a large rebuild. One reader can preempt an archive until it gives way to nobody. Restarting all servers after a power cut took up to 62 s at a load average of 100 | |
@@ -51,13 +55,11 @@ All are from reading, unless the row says otherwise.
 ## The three weakest points
 
 1. **The page cache is right only by a model of the kernel's size and pages.** Coherence across mounts added recalls, snapshots of mapped
-   pages and an attribute check before reads. An independent test found 14 faults there in half an hour, half of them new. The simulator
-   checks the recalls, but cannot reach the kernel's part.
+   pages and an attribute check before reads. An independent test found 14 faults there in half an hour, half of them new. The mount's simulator
+   has a model of the kernel, but one without dirty mappings, direct I/O, appends, listings, links and `ptrace`.
 2. **The kernel decides from its cached owner and mode.** The mount refreshes them after another mount's change. That has not run on Linux 6.1.
 3. **The 30 s bound behind a busy file rests on `/proc`.** A probe measures each lock's queue, but only a search of the file's callers tells a waiter
    from a writer; see `lock-queues.md`.
 
-The main job had no margin in 0.2.0 (`request-path-variants.md`), and the permission checks add requests to it. Its p99 at 8,000/s was 6 to 10 ms on
-0b18747 and 20 to 173 ms on ca26b5e, where 0.2.0 had 2.4 ms and 2.7 to 3.6 ms; no single fix has been measured. The simulator runs no
-backup, fills no quota or disk under its clients, and its files are too small for the background cleanup of layouts. The archive has never
-met real tape.
+The main job is far from its goal; `cost-of-0.4.0-fixes.md` has the latest figures. The simulator runs no backup, fills no quota or disk under its clients, and its
+files are too small for the background cleanup of layouts. The archive has never met real tape or a real cloud.

@@ -52,3 +52,21 @@ def test_close_succeeds_beside_a_stat_on_a_low_bandwidth_link(connected_cluster,
             closes.append(start_call(get_errno, os.close, descriptor))
         error_numbers = {call.result() for call in [upload, *closes]}
     assert error_numbers == {0}
+
+
+@expect_failure("a paused writer on a congested link delays a stat by up to 8 s", strict=False, raises=AssertionError)
+def test_paused_writer_on_a_congested_link_delays_a_stat_only_briefly(connected_cluster):
+    cluster = connected_cluster
+    mount = cluster.get_process("mount-0")
+    with partition.slow_down_link(cluster, mount, delay=0.4, bits_per_second=1e6):
+        descriptor = os.open(cluster.mounts[0] / "log", os.O_WRONLY | os.O_CREAT)
+        for _ in range(3):  # Each commit samples the round trip.
+            os.write(descriptor, b"line\n")
+            os.fsync(descriptor)
+        os.write(descriptor, b"line\n")
+        with cluster.pause(mount):
+            start_time = time.monotonic()
+            os.stat(cluster.mounts[1] / "log")
+            duration = time.monotonic() - start_time
+        get_errno(os.close, descriptor)  # Reports that the stat has missed the buffer.
+    assert duration < 2.5  # The guaranteed 1.1 s, the last packet's delay, and a margin.
