@@ -13,7 +13,7 @@ All are from reading, unless the row says otherwise.
 | A lost index is not uploaded again. A rolled-back spool file can overwrite a longer object that has no index | `archive-backend-faults.md` |
 | A diverged replica that leads for all of `purge_delay` still has a chunk destroyed. Removing millions of empty directories can fill the metadata disks' reserve | |
 | `firn upgrade finalize` does not see a mount that is cut off until its sessions expire. Open files count toward no pin limit. A metadata outage of over 10 s restarts running transfers | |
-| Observed once on an overloaded machine: `RENAME_NOREPLACE` gave `EEXIST` for a target that another mount had created after it had removed the source. Probably the caller got no CPU for 10 ms between its two lookups | `kMaxLookupGap` |
+| `RENAME_NOREPLACE` can give `EEXIST` for a target that another mount created after it had removed the source, if the caller gets no CPU for over 1 s between its two lookups | `lookup_guard.cc` |
 | Observed: `firn fsck` failed for a minute after the removal of a node whose imported volume had been retired (once; four later attempts did not reproduce it) | |
 | Observed: beside idle drives, a reader waited 14 s behind a large rebuild. One reader can preempt an archive until it gives way to nobody. Restarting all servers after a power cut took up to 62 s at a load average of 100 | |
 | Observed once in 137,305 calls: while one metadata node lost packets, a healthy mount counted as silent for 1.1 s. Another mount's request went on without its buffered appends, and its `close` gave `ETIMEDOUT` although they were stored. That breaks A3 | `recall-timeouts.md` |
