@@ -152,9 +152,9 @@ void InodeLockMonitor::UpdateContention(Fid fid, File& file) {
   for (const auto& [thread, waiter] : file.waiters) wait_start = std::min(wait_start, waiter.start_time);
   const Duration wait = GetNow() - std::min(GetNow(), wait_start);
   const bool blocks_directory = file.directory_wait_start <= GetNow() - kUrgentWait;
-  const Duration max_wait = GetNow() - file.progress_time < (blocks_directory ? kMaxProgressInterval : kRequestTimeout)
-                                ? kMaxWaitWithProgress
-                                : kMaxWait;
+  const bool has_progress = GetNow() - file.progress_time < (blocks_directory ? kMaxProgressInterval : kRequestTimeout);
+  // Beside a mapping, the queue drains slowly: its writes also wait for fills and writebacks of their pages.
+  const Duration max_wait = has_progress && !file.has_writebacks ? kMaxWaitWithProgress : kMaxWait;
   LockContention contention = wait >= kUrgentWait ? kUrgent : file.waiters.empty() ? kNone : kWaiting;
   if (wait >= max_wait || GetNow() < file.overdue_holder_end) contention = kOverdue;
   // The client forgets the contention of a file that is closed.
