@@ -65,6 +65,17 @@ A cold build, lint and the unit tests need about 10,100 CPU seconds, or 5.3 minu
 One failure came from the number of workers. A covered mount searches all processes for a descriptor, which took 2.5 s, and the read after the cover's removal joined that
 search. `test_calls_fail_if_the_mount_cannot_lower_the_size` failed in 30 of 30 runs beside the suite. It now waits for the end of each search, and passed 45 of 45.
 
+## The second whole run
+
+On an idle machine with a warm compiler cache, 0b0196c took 1,009 s: the build 5 s, the unit tests 46 s, lint beside them 149 s, 2,139 system tests 456 s, and 62 load
+tests 393 s. A cold build adds about 150 s. Two tests failed, and neither by chance.
+
+- A `chmod` behind writes to dirty mapped pages exceeded 30 s; see `lock-queues.md`.
+- The audit's `fsck` after a restore found missing chunks, because a restore now keeps partly lost files instead of removing them. The audit now deletes exactly the
+  files that the report lists so, and its `fsck` sees the same set of files as before. The change had been tested with the recovery tests only.
+
+A test that gives the servers 0.5 ms in each 150 ms failed twice on an overloaded machine, where they got no core in that time. It now runs with the load tests.
+
 ## Rejected
 
 | Option | Why |

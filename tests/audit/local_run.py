@@ -73,7 +73,8 @@ def record_samples(cluster: Cluster, history_directory: Path, stop_event: Event)
         stop_event.wait(SAMPLE_INTERVAL)
 
 
-def record_backup_command(cluster: Cluster, writer: HistoryWriter, *arguments: str) -> None:
+def record_backup_command(cluster: Cluster, writer: HistoryWriter, *arguments: str) -> list[str]:
+    """Returns the lines of the command's output."""
     command = [
         "backup",
         *arguments,
@@ -83,8 +84,9 @@ def record_backup_command(cluster: Cluster, writer: HistoryWriter, *arguments: s
     ]
     call_id = writer.write_start("firn", {"command": command}, "backups")
     result = cluster.run_firn(*command, check=False, launcher=cluster.launcher)
-    output = result.stdout.splitlines()[-1:]
-    writer.write_end(call_id, {"status": result.returncode, "output": output, "errors": result.stderr.splitlines()})
+    lines: list[str] = result.stdout.splitlines()
+    writer.write_end(call_id, {"status": result.returncode, "output": lines[-1:], "errors": result.stderr.splitlines()})
+    return lines
 
 
 def record_backups(cluster: Cluster, history_directory: Path, stop_event: Event) -> None:
@@ -125,8 +127,12 @@ def record_disaster_recovery(cluster: Cluster, target: recorder.Target) -> None:
     for server in servers:
         cluster.wipe(server)
         cluster.start(server)
-    record_backup_command(cluster, HistoryWriter(target.history_directory, "backups"), "restore")
+    report = record_backup_command(cluster, HistoryWriter(target.history_directory, "backups"), "restore", "--json")
     cluster.start_all()
+    # Only the files that the report lists as partly lost may lack chunks, and fsck fails until they are deleted.
+    for finding in map(json.loads, report):
+        if finding.get("kind") == "damaged" and "lost_found_path" in finding:
+            (target.mounts[0] / finding["lost_found_path"].lstrip("/")).unlink()
     recorder.poll_command(target, "final_fsck", "fsck", lambda _: True)
     record_new_inodes(target)
     recorder.record_removal(target, "restored_empty_status")
