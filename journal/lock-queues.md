@@ -144,6 +144,7 @@ It then still exceeded 30 s in one whole run, in which the first holder failed 2
 search showed it found within 1.2 s, with the right age. The delay is after the limit: the holders' first failure came 3 to 9 s later, probably because they wait for
 page fills, each of which gets 1 s. So a file with writebacks now gets the limit of 16 s. The `chmod` then had the lock after 19.6 to 23.0 s in 7 runs, and the test passed 21 of 21.
 The call's duration is about 25 s with either limit, because its own request waits until then. That hid the gain at first. The drain still has no bound of its own.
+The cost is that slow but healthy writes beside such a mapping get `ETIMEDOUT` 5 s sooner. Only a writeback within the last 10 s counts, so a former mapping costs nothing.
 
 **Wrong guesses, found by the unit test.** The sampler first counted a mount as slow only if it saw a slow request, and requests of 150 ms hid from every third
 sample: 800 renames took 120 s. And passing the rename lock's age on to the directories' queues gave each directory a new 3 s: ten renames took 28 s. After

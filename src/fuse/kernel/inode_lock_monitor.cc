@@ -52,7 +52,7 @@ void InodeLockMonitor::BeginRequest(const Holder& holder) {
   File& file = files_[holder.fid];
   if (file.IsIdle()) file.busy_start_time = GetNow();
   file.request_start_times.push_back(holder.start_time);
-  file.has_writebacks |= holder.is_writeback;
+  if (holder.is_writeback) file.last_writeback_time = GetNow();
   if (holder.thread != 0) file.last_thread = holder.thread;
   if (checker_.GetTaskCount() == 0) checker_.Spawn(CheckFiles());
 }
@@ -154,7 +154,8 @@ void InodeLockMonitor::UpdateContention(Fid fid, File& file) {
   const bool blocks_directory = file.directory_wait_start <= GetNow() - kUrgentWait;
   const bool has_progress = GetNow() - file.progress_time < (blocks_directory ? kMaxProgressInterval : kRequestTimeout);
   // Beside a mapping, the queue drains slowly: its writes also wait for fills and writebacks of their pages.
-  const Duration max_wait = has_progress && !file.has_writebacks ? kMaxWaitWithProgress : kMaxWait;
+  const bool has_dirty_mapping = file.last_writeback_time && GetNow() - *file.last_writeback_time < kRequestTimeout;
+  const Duration max_wait = has_progress && !has_dirty_mapping ? kMaxWaitWithProgress : kMaxWait;
   LockContention contention = wait >= kUrgentWait ? kUrgent : file.waiters.empty() ? kNone : kWaiting;
   if (wait >= max_wait || GetNow() < file.overdue_holder_end) contention = kOverdue;
   // The client forgets the contention of a file that is closed.

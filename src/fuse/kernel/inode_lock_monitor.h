@@ -49,7 +49,7 @@ class InodeLockMonitor {
   // Whether the running request of `thread`, which holds the lock of `fid`, is known to be its first under that lock.
   bool IsNewHolder(Fid fid, pid_t thread) const { return files_.at(fid).last_holder.value_or(thread) != thread; }
   // Whether a mapping has had dirty pages since `fid` became busy. A request on it must be running.
-  bool HasWritebacks(Fid fid) const { return files_.at(fid).has_writebacks; }
+  bool HasWritebacks(Fid fid) const { return files_.at(fid).last_writeback_time.has_value(); }
 
   LockContention GetContention(Fid fid) const;
   // Returns once the contention of `fid` is kOverdue. A request on it must be running.
@@ -82,7 +82,7 @@ class InodeLockMonitor {
     TimePoint progress_time;       // When a request that has waited for the cluster last succeeded.
     TimePoint stall_end;           // The file counts as stalled until then.
     TimePoint overdue_holder_end;  // See RecordOverdueHolder.
-    bool has_writebacks = false;
+    std::optional<TimePoint> last_writeback_time;
     pid_t last_thread = 0;
     std::optional<pid_t> last_holder;  // The thread of the last finished request that held the inode's lock.
     absl::btree_map<pid_t, Waiter> waiters;
