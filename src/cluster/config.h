@@ -27,8 +27,10 @@ struct ArchiveBackendConfig {
 
   std::string endpoint;
   std::string region = "us-east-1";
-  std::string bucket;  // Empty selects the node's name.
+  std::string bucket;         // Empty selects the node's name.
+  std::string import_bucket;  // Has the site objects, and is only read.
   std::string credentials_file;
+  std::string ca_file;  // Empty selects the system's trusted certificates.
   std::string storage_class;
   std::string recall_tier = "Standard";
   uint64_t part_size = 1 * kGiB;

@@ -103,7 +103,9 @@ void VisitBackendFields(auto& backend, auto visit) {
   visit("endpoint", backend.endpoint);
   visit("region", backend.region);
   visit("bucket", backend.bucket);
+  visit("import_bucket", backend.import_bucket);
   visit("credentials_file", backend.credentials_file);
+  visit("ca_file", backend.ca_file);
   visit("storage_class", backend.storage_class);
   visit("recall_tier", backend.recall_tier);
   visit("part_size", backend.part_size);
@@ -300,6 +302,14 @@ Status ValidateS3Settings(const ArchiveBackendConfig& backend) {
                                backend.credentials_file, "expected an absolute path"));
   FIRN_RETURN_IF_ERROR(RequireIdentifier("nodes.archive.region", backend.region));
   if (!backend.bucket.empty()) FIRN_RETURN_IF_ERROR(RequireIdentifier("nodes.archive.bucket", backend.bucket));
+  if (!backend.import_bucket.empty())
+    FIRN_RETURN_IF_ERROR(RequireIdentifier("nodes.archive.import_bucket", backend.import_bucket));
+  if (!backend.ca_file.empty()) {
+    FIRN_RETURN_IF_ERROR(Require(backend.ca_file.starts_with('/'), "nodes.archive.ca_file", backend.ca_file,
+                                 "expected an absolute path"));
+    FIRN_RETURN_IF_ERROR(Require(std::tolower(backend.endpoint[4]) == 's', "nodes.archive.ca_file", backend.ca_file,
+                                 "needs an endpoint that starts with https://"));
+  }
   if (!backend.storage_class.empty())
     FIRN_RETURN_IF_ERROR(RequireIdentifier("nodes.archive.storage_class", backend.storage_class));
   const std::string& tier = backend.recall_tier;
@@ -320,8 +330,9 @@ Status ValidateBackend(const NodeConfig& node) {
         Require(backend.command.empty(), "nodes.archive.command", backend.command, "needs backend = \"command\""));
   }
   if (backend.kind == BackendKind::kS3) FIRN_RETURN_IF_ERROR(ValidateS3Settings(backend));
-  if (backend.kind != BackendKind::kS3 && !(backend.endpoint.empty() && backend.credentials_file.empty())) {
-    return MakeError("nodes.archive.endpoint and credentials_file need backend = \"s3\"");
+  if (backend.kind != BackendKind::kS3 &&
+      !(backend.endpoint + backend.credentials_file + backend.ca_file + backend.import_bucket).empty()) {
+    return MakeError("nodes.archive.endpoint, credentials_file, ca_file and import_bucket need backend = \"s3\"");
   }
   return RequireRange("nodes.archive.transfer_timeout", backend.transfer_timeout, 1s, 24 * 24h);
 }

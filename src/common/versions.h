@@ -17,6 +17,7 @@ using FeatureLevel = uint32_t;
 
 inline constexpr FeatureLevel kFirstFeatureLevel = 1;
 inline constexpr FeatureLevel kFiveVotersLevel = 2;
+inline constexpr FeatureLevel kSiteObjectsLevel = 3;
 
 // The formats that a cluster writes while a level is active.
 struct LevelFormats {
