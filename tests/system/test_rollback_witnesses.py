@@ -45,6 +45,7 @@ def test_change_whose_mount_dies_halts_the_shard_only_if_a_storage_node_has_seen
     stopped_nodes = [] if has_storage_nodes else list_storage_nodes(cluster)
     cluster.kill(*stopped_nodes)
     path.rename(path.with_name("renamed"))
+    time.sleep(0.2)  # Beyond the fault model's window of 10 ms, and well within a storage node's poll of 1 s.
     cluster.kill(*servers, *mounts)
 
     start_on_disks(cluster, servers, snapshot)

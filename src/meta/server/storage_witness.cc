@@ -5,28 +5,28 @@
 namespace firn::meta {
 namespace {
 
-constexpr Duration kHedgeDelay = 3ms;
-constexpr Duration kWitnessTimeout = 200ms;
-// Keeps nodes that are all slow from costing much more than dead ones.
-constexpr Duration kSuspensionDuration = 5s;
+// The window of the fault model in docs/guarantees.md.
+constexpr Duration kPositionInterval = 10ms;
 
 }  // namespace
 
-Task<> StorageWitness::WaitForWitness() {
-  const uint64_t change_count = state_.header().history().position().change_count();
-  if (witnessed_count_ >= change_count) co_return;
-  requested_count_ = change_count;
-  witness_ == 0 ? EndPolls() : witness_requested_.NotifyAll();
-  if (resume_time_ || co_await WaitForCount(change_count, kHedgeDelay)) co_return;
-  witness_ = 0;
-  EndPolls();
-  if (!co_await WaitForCount(change_count, kWitnessTimeout)) resume_time_ = GetNow() + kSuspensionDuration;
+void StorageWitness::RequestWitness() {
+  if (tasks_.GetTaskCount() == 0) tasks_.Spawn(SendPositions());
 }
 
-Task<bool> StorageWitness::WaitForCount(uint64_t change_count, Duration timeout) {
-  const TimePoint deadline = GetNow() + timeout;
-  while (witnessed_count_ < change_count && GetNow() < deadline) co_await count_witnessed_.Wait(deadline);
-  co_return witnessed_count_ >= change_count;
+Task<> StorageWitness::SendPositions() {
+  while (true) {
+    const uint64_t change_count = state_.header().history().position().change_count();
+    if (witnessed_count_ >= change_count) co_return;
+    if (witnessed_count_ < requested_count_) {
+      // All nodes have been asked, and HoldPoll answers the next poll of any at once.
+      if (witness_ == 0 && requested_count_ == change_count) co_return;
+      witness_ = 0;
+    }
+    requested_count_ = change_count;
+    witness_ == 0 ? EndPolls() : witness_requested_.NotifyAll();
+    co_await Sleep(kPositionInterval);
+  }
 }
 
 void StorageWitness::RecordClaim(NodeId node, const pb::HistoryClaim& claim) {
@@ -34,8 +34,6 @@ void StorageWitness::RecordClaim(NodeId node, const pb::HistoryClaim& claim) {
   if (claim.position().change_count() <= witnessed_count_) return;
   witnessed_count_ = claim.position().change_count();
   witness_ = node;
-  if (resume_time_ && GetNow() >= *resume_time_) resume_time_.reset();
-  count_witnessed_.NotifyAll();
 }
 
 Task<> StorageWitness::HoldPoll(NodeId node, TimePoint deadline) {

@@ -55,7 +55,7 @@ Task<Result<pb::PrepareResponse>> TransactionParticipant::Prepare(const CallCont
   Result<pb::PrepareResponse> response = co_await PrepareIntent(core_, command);
   FIRN_CO_RETURN_IF_ERROR(response);
   // The client's reply may precede this shard's commit.
-  co_await core_.GetWitness().WaitForWitness();
+  core_.GetWitness().RequestWitness();
   *response->mutable_leader_time() = core_.GetLeaderTime();
   co_return response;
 }
