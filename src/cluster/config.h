@@ -69,6 +69,8 @@ struct ClusterConfig {
 
   Duration replacement_delay = 10min;     // A node that is silent for this long is replaced by a spare. 0 never does.
   Duration leader_balancing_delay = 30s;  // A shard that is healthy for this long returns to its preferred leader.
+  // The shortest pause between two comparisons of a shard's replicas. 0 never compares or scrubs them.
+  Duration meta_scrub_interval = 10min;
 
   Duration lease_duration = 3s;
   // A client uses its leases only for this long after its last request to their shard, so a new leader waits no longer

@@ -54,6 +54,7 @@ void VisitFields(auto& config, auto visit) {
   visit("raft_retained_bytes", config.raft_retained_bytes);
   visit("replacement_delay", config.replacement_delay);
   visit("leader_balancing_delay", config.leader_balancing_delay);
+  visit("meta_scrub_interval", config.meta_scrub_interval);
   visit("lease_duration", config.lease_duration);
   visit("session_lease_duration", config.session_lease_duration);
   visit("purge_delay", config.purge_delay);

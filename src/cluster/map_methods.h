@@ -17,6 +17,8 @@ inline constexpr Method<pb::Heartbeat, pb::GetClusterMapResponse> kHeartbeat{701
 inline constexpr Method<pb::ChangeClusterRequest, pb::ClusterMap> kChangeCluster{702, "ChangeCluster", kMetaRole};
 inline constexpr Method<pb::UpgradeRequest, pb::UpgradeStatus> kUpgradeCluster{703, "UpgradeCluster",
                                                                                kMetaRole | kClientRole};
+inline constexpr Method<pb::MaintenanceRequest, pb::MaintenanceSettings> kChangeMaintenance{704, "ChangeMaintenance",
+                                                                                            kMetaRole | kClientRole};
 
 // A metadata node, on reactor key 0, takes this map if it is newer. The leader of group 0 then continues from it.
 inline constexpr Method<pb::ClusterMap, pb::Empty> kAdoptClusterMap{706, "AdoptClusterMap", kMetaRole};

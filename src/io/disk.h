@@ -69,6 +69,8 @@ class Disk {
   virtual Task<Result<std::unique_ptr<KeyValueStore>>> OpenStore(std::string path, StoreOptions options) = 0;
   // Deletes a store that is not open. Succeeds if there is none. A crash leaves the whole store or none of it.
   virtual Task<Status> RemoveStore(std::string path) = 0;
+  // The same for a damaged store, whose files may be kept for the operator under another name.
+  virtual Task<Status> DiscardStore(std::string path) { return RemoveStore(std::move(path)); }
 };
 
 }  // namespace firn

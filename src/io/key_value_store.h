@@ -48,6 +48,13 @@ class KeyValueReader {
   virtual Task<> ScanInBackground(std::string begin, Function<bool(std::string_view, std::string_view)> visitor) const {
     co_return Scan(begin, "", [&visitor](std::string_view key, std::string_view value) { return visitor(key, value); });
   }
+
+  // As ScanInBackground, but an error is returned. Also verifies the store's files that begin in the visited range.
+  virtual Task<Status> ScrubInBackground(std::string begin,
+                                         Function<bool(std::string_view, std::string_view)> visitor) const {
+    co_await ScanInBackground(std::move(begin), std::move(visitor));
+    co_return Status();
+  }
 };
 
 // After a crash the store holds a prefix of the written batches that includes all those before the last Sync.
