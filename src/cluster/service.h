@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -26,9 +27,9 @@ struct Environment {
   NodeId node = 0;
   std::vector<Reactor> reactors;
   Disk* disk = nullptr;
-  // A loop that does nothing else than write the log, so File::WriteAndSync may block it. Null selects the first
-  // reactor.
-  EventLoop* log_loop = nullptr;
+  // A reactor that only writes the log and sends its acknowledgements, so File::WriteAndSync may block it. Without one,
+  // the first reactor does that.
+  std::optional<Reactor> log_reactor;
   std::string data_directory;  // The root of `disk`, for other programs. Empty in the simulator.
   FeatureLevel highest_feature_level = GetHighestFeatureLevel();
   // Makes this node and its data directory refuse all programs below a level, durably. Optional.

@@ -62,7 +62,7 @@ void WriteAheadLog::StartWriting() {
     const std::lock_guard lock(mutex_);
     if (queue_.empty() || std::exchange(is_writing_, true)) return;
   }
-  EventLoop& loop = environment_.log_loop != nullptr ? *environment_.log_loop : *environment_.reactors.front().loop;
+  EventLoop& loop = *environment_.log_reactor.value_or(environment_.reactors.front()).loop;
   loop.Post([this, guard = writer_guard_] {
     const std::lock_guard lock(guard->mutex);
     if (!guard->is_destroyed) writer_task_.Spawn(WriteQueuedRecords());

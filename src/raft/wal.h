@@ -18,8 +18,8 @@
 
 namespace firn::raft {
 
-// A process's write-ahead log, shared by the groups of all reactors. Environment::log_loop writes everything that is
-// pending, and continues until nothing is.
+// A process's write-ahead log, shared by the groups of all reactors. Environment::log_reactor writes everything that
+// is pending, and continues until nothing is.
 //
 // A segment is recycled once every group has written a full state to a later one.
 class WriteAheadLog {

@@ -66,8 +66,10 @@ Result<std::unique_ptr<ServerHost>> ServerHost::Create(const ServerOptions& opti
   host->StartThreads(GetReactorCount(options, node->role), GetIoThreadCount(options, node->role),
                      options.max_direct_client_count);
   if (node->role == kMetaRole) {
-    host->log_thread_ = std::make_unique<LoopThread>("firn-log", LoopOptions{.may_block = true});
-    host->environment_.log_loop = &host->log_thread_->GetLoop();
+    auto& log = host->log_thread_;
+    log.thread = std::make_unique<LoopThread>("firn-log", LoopOptions{.may_block = true});
+    log.object = log.thread->RunFunction([&] { return std::make_unique<TcpNetwork>(*context); });
+    host->environment_.log_reactor = {&log.thread->GetLoop(), log.object.get()};
   }
   host->StartListeners();
   return host;
@@ -77,6 +79,7 @@ ServerHost::~ServerHost() {
   for (auto& listener : listeners_) listener.thread->RunFunction([&] { listener.object.reset(); });
   for (auto& io_thread : io_threads_) io_thread.thread->RunFunction([&] { io_thread.object.reset(); });
   for (auto& reactor : reactors_) reactor.thread->RunFunction([&] { reactor.object.reset(); });
+  if (log_thread_.thread) log_thread_.thread->RunFunction([&] { log_thread_.object.reset(); });
 }
 
 void ServerHost::StartThreads(uint32_t reactor_count, uint32_t io_thread_count, size_t max_direct_client_count) {

@@ -56,7 +56,7 @@ class ServerHost {
   UniqueDescriptor socket_;
   std::unique_ptr<Disk> disk_;
   Environment environment_;
-  std::unique_ptr<LoopThread> log_thread_;
+  ThreadWith<TcpNetwork> log_thread_;
   std::vector<ThreadWith<ReactorEndpoint>> reactors_;
   std::vector<ThreadWith<ConnectionMultiplexer>> io_threads_;
   std::atomic<size_t> shared_connection_count_ = 0;  // Since the start.
