@@ -79,6 +79,9 @@ Result<std::vector<std::string>> StartCluster(const Options& options, DriveSpeed
       fmt::format("--archive-mount-latency={:.0f}ms", is_throttled ? options.mount_latency_seconds * 1000 : 10),
       fmt::format("--archive-bandwidth={}KiB", (is_throttled ? options.drive_bandwidth : kGiB) / kKiB),
   };
+  // --firn may name an earlier version.
+  const Result<std::string> help = RunFirn(options, {"cluster", "up", "--help"});
+  if (help.ok() && help->find("--metrics") != std::string::npos) arguments.emplace_back("--metrics");
   arguments.insert(arguments.end(), options.cluster_options.begin(), options.cluster_options.end());
   FIRN_RETURN_IF_ERROR(RunFirn(options, arguments));
   const auto status = QueryFirn(options, {"cluster", "status", "--dir", options.cluster_directory, "--json"});
@@ -88,6 +91,19 @@ Result<std::vector<std::string>> StartCluster(const Options& options, DriveSpeed
 
 Status StopCluster(const Options& options) {
   return RunFirn(options, {"cluster", "down", "--dir", options.cluster_directory}).status();
+}
+
+Result<std::vector<MeteredProcess>> ListClusterProcesses(const Options& options) {
+  std::vector<MeteredProcess> processes;
+  if (options.cluster_directory.empty()) return processes;
+  const auto status = QueryFirn(options, {"cluster", "status", "--dir", options.cluster_directory, "--json"});
+  FIRN_RETURN_IF_ERROR(status);
+  for (const nlohmann::json& process : status->front().at("processes")) {
+    if (process.at("pid").is_null()) continue;
+    const nlohmann::json address = process.value("metrics_address", nlohmann::json());
+    processes.push_back({process.at("role"), process.at("pid"), address.is_null() ? "" : address.get<std::string>()});
+  }
+  return processes;
 }
 
 }  // namespace firn::campaign

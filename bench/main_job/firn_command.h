@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "common/result.h"
+#include "cost_meter.h"
 #include "options.h"
 
 namespace firn::campaign {
@@ -24,5 +25,8 @@ enum class DriveSpeed : uint8_t {
 // Starts or restarts the cluster in options.cluster_directory. Returns its mount points.
 Result<std::vector<std::string>> StartCluster(const Options& options, DriveSpeed speed);
 Status StopCluster(const Options& options);
+
+// The running processes of the cluster in options.cluster_directory. Empty if there is none.
+Result<std::vector<MeteredProcess>> ListClusterProcesses(const Options& options);
 
 }  // namespace firn::campaign

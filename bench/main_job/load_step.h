@@ -4,6 +4,7 @@
 #include <atomic>
 #include <cstdint>
 
+#include "cost_meter.h"
 #include "workload.h"
 
 namespace firn::campaign {
@@ -28,6 +29,7 @@ struct StepResult {
   uint64_t dropped_count = 0;      // Arrivals that never ran: every mount was dead, or the step ended in a backlog.
   bool is_held = false;            // Nothing was dropped and p99 is under the limit, however short the step.
   bool is_during_restore = false;  // The restore was still running at the end of the step.
+  Costs costs;                     // For each operation, with all background work.
 };
 
 // Offers Poisson arrivals at `rate` for `duration`, or until `is_stop_requested`, and waits for the calls in flight.

@@ -58,15 +58,18 @@ Status PrepareTree(const Options& options, Model& model, BulkRestore& restore) {
   return CreateScratchFiles(options, model, mounts);
 }
 
-void RunLoad(Workload& workload, const BulkRestore& restore, Report& report) {
+void RunLoad(Workload& workload, const BulkRestore& restore, const std::vector<MeteredProcess>& processes,
+             Report& report) {
   const Options& options = report.options;
   const size_t step_count =
       options.rates.empty() ? std::ceil(options.duration_seconds / options.step_seconds) : options.rates.size();
   const Seconds step_duration(options.duration_seconds / step_count);
   const auto run_step = [&](double rate, Seconds duration) {
+    const Costs initial_costs = ReadCosts(processes);
     StepResult step = RunLoadStep(options, workload, rate, duration, is_stop_requested);
     step.is_during_restore = options.restore && restore.IsRunning();
-    PrintProgress(FormatStep(step));
+    step.costs = ComputeCostsPerOperation(ReadCosts(processes), initial_costs, std::max<uint64_t>(step.all.count, 1));
+    PrintProgress(FormatStep(step) + FormatCosts(step.costs));
     report.steps.push_back(step);
     return step.is_held;
   };
@@ -88,6 +91,8 @@ Status MeasureAndVerify(Model& model, BulkRestore& restore, Report& report) {
   const Options& options = report.options;
   MountSet mounts(options.mounts, model.root());
   FIRN_RETURN_IF_ERROR(mounts.ConnectAll(0s));
+  const Result<std::vector<MeteredProcess>> processes = ListClusterProcesses(options);
+  FIRN_RETURN_IF_ERROR(processes);
   if (options.restore) {
     PrintProgress("Queueing the bulk restore");
     FIRN_RETURN_IF_ERROR(restore.Start());
@@ -95,7 +100,7 @@ Status MeasureAndVerify(Model& model, BulkRestore& restore, Report& report) {
   Workload workload(options, model, mounts, report.findings);
   std::optional<BlockedReaders> readers;
   if (options.restore) readers.emplace(options, model, mounts, restore, report.findings);
-  RunLoad(workload, restore, report);
+  RunLoad(workload, restore, *processes, report);
   if (readers) report.readers = readers->Finish();
 
   FIRN_RETURN_IF_ERROR(mounts.ConnectAll(options.tolerate_faults ? kReconnectTimeout : 0s));

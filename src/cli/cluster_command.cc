@@ -43,6 +43,7 @@ Status StartCluster(LocalCluster& cluster, const UpOptions& options) {
   const Result<ClusterConfig> config = options.BuildConfig(cluster.GetConfig());
   FIRN_RETURN_IF_ERROR(config);
   FIRN_RETURN_IF_ERROR(cluster.Configure(*config, SelectMountCount(cluster, options)));
+  if (options.has_metrics()) FIRN_RETURN_IF_ERROR(cluster.EnableMetrics());
 
   const std::vector<LocalProcess> processes = cluster.ListProcesses();
   const bool was_down = std::ranges::none_of(processes, &LocalProcess::IsAlive);

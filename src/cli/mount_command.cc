@@ -13,6 +13,7 @@
 #include "fuse/handlers/control_handler.h"
 #include "fuse/kernel/kernel_read_ahead.h"
 #include "fuse/mount.h"
+#include "fuse/request_counts.h"
 #include "runtime/config_storage.h"
 #include "runtime/runtime.h"
 
@@ -58,6 +59,7 @@ ExitStatus RunMountCommand(const MountArguments& arguments) {
   if (const Status status = CheckClusterLevel(*config, credentials); !status.ok()) return ReportStatus(status);
   const auto exporter = StartMonitoring(arguments.monitoring, name, "mount", credentials);
   if (!exporter.ok()) return ReportStatus(exporter.status());
+  if (*exporter) (*exporter)->AddFuseRequests(GetFuseRequestCounts);
   auto on_ready = [&] {
     RaiseKernelReadAhead(mount_point);
     NotifyReady(arguments.ready_descriptor);

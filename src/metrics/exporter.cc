@@ -58,6 +58,25 @@ class ProcessMetrics final : public prometheus::Collectable {
   const std::shared_ptr<const CredentialStore> store_;
 };
 
+class FuseMetrics final : public prometheus::Collectable {
+ public:
+  explicit FuseMetrics(std::function<std::map<std::string, uint64_t>()> get_counts)
+      : get_counts_(std::move(get_counts)) {}
+
+  std::vector<prometheus::MetricFamily> Collect() const override {
+    prometheus::Registry registry;
+    auto& family =
+        prometheus::BuildCounter().Name("firn_fuse_requests_total").Help("Requests of the kernel").Register(registry);
+    for (const auto& [opcode, count] : get_counts_()) {
+      family.Add({{"opcode", opcode}}).Increment(static_cast<double>(count));
+    }
+    return registry.Collect();
+  }
+
+ private:
+  const std::function<std::map<std::string, uint64_t>()> get_counts_;
+};
+
 }  // namespace
 
 Result<std::unique_ptr<MetricsExporter>> MetricsExporter::Create(const Options& options) {
@@ -84,6 +103,11 @@ MetricsExporter::~MetricsExporter() = default;
 
 RequestObserver& MetricsExporter::AddLoop() {
   return *observers_.emplace_back(std::make_unique<RequestMetrics>(*registry_, observers_.size()));
+}
+
+void MetricsExporter::AddFuseRequests(std::function<std::map<std::string, uint64_t>()> get_counts) {
+  fuse_requests_ = std::make_shared<FuseMetrics>(std::move(get_counts));
+  exposer_->RegisterCollectable(fuse_requests_);
 }
 
 void MetricsExporter::AddServer(ServerHost& host) {

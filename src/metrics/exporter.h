@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -38,6 +40,9 @@ class MetricsExporter {
   // Exports the requests of all reactors and the server's status. `host` must outlive the exporter.
   void AddServer(ServerHost& host);
 
+  // Exports the counts by opcode that `get_counts` returns. It is called on the exporter's threads.
+  void AddFuseRequests(std::function<std::map<std::string, uint64_t>()> get_counts);
+
  private:
   MetricsExporter() = default;
 
@@ -45,6 +50,7 @@ class MetricsExporter {
   std::vector<std::unique_ptr<RequestObserver>> observers_;
   std::shared_ptr<prometheus::Collectable> process_;
   std::shared_ptr<prometheus::Collectable> status_;
+  std::shared_ptr<prometheus::Collectable> fuse_requests_;
   std::unique_ptr<prometheus::Exposer> exposer_;
 };
 

@@ -92,3 +92,14 @@ def test_stale_answers_are_counted_apart_but_final_state_must_be_right(run_campa
     assert report["stale_answer_count"] > 0
     assert all(example.startswith("final ") for example in report["wrong_answer_examples"])
     assert not report["passed"]
+
+
+def test_steps_report_the_costs_of_a_cluster(binary_directory, tmp_path):
+    report_path = tmp_path / "report.json"
+    arguments = ["--cluster", tmp_path / "c", "--mount-count=2", "--no-restore", "--rate=200", "--json", report_path]
+    subprocess.run([binary_directory / "campaign", *SMALL_RUN, *arguments], check=True)
+    (step,) = json.loads(report_path.read_text())["steps"]
+    costs, operation_count = step["costs"], step["all"]["count"]
+    assert round(costs["fuse_requests"]["UNLINK"] * operation_count) == step["unlink"]["count"]
+    assert round(costs["rpcs"]["Mutate"] * operation_count) >= step["unlink"]["count"]
+    assert {"caller", "mount", "meta"} <= costs["cpu_us"].keys()

@@ -26,6 +26,7 @@ constexpr Duration kKillTimeout = 20s;
 constexpr Duration kShardPollInterval = 20ms;
 constexpr size_t kLogTailLineCount = 5;
 constexpr std::string_view kMountCountFile = "mount_count";
+constexpr std::string_view kMetricsFile = "has_metrics";
 
 std::string ReadLogTail(const std::filesystem::path& path) {
   std::ifstream log(path);
@@ -83,6 +84,12 @@ Task<Status> WaitForLeaders(Network& network, const ClusterConfig& config) {
   }
 }
 
+// The port is that of `first_node`, which listens on 127.0.0.1 alone and has reserved it against other local clusters.
+std::string MakeMetricsAddress(const NodeConfig& first_node, bool is_mount, uint32_t number) {
+  return fmt::format("127.{}.{}.{}{}", is_mount ? 2 : 1, number / 256, number % 256,
+                     first_node.address.substr(first_node.address.rfind(':')));
+}
+
 // Data without a configuration belongs to something else, or to a cluster whose configuration was deleted.
 Status CheckUnused(const std::filesystem::path& directory) {
   for (const char* name : {"certificates", "data", "mnt"}) {
@@ -116,6 +123,7 @@ Status LocalCluster::Load() {
   FIRN_RETURN_IF_ERROR(config);
   config_ = *std::move(config);
   std::ifstream(directory_ / kMountCountFile) >> mount_count_;
+  has_metrics_ = access((directory_ / kMetricsFile).c_str(), F_OK) == 0;
   return {};
 }
 
@@ -137,7 +145,13 @@ std::vector<LocalProcess> LocalCluster::ListProcesses(bool includes_removed_node
     processes.push_back(
         {{.name = fmt::format("mount-{}", index), .role = kClientRole}, directory_ / "mnt" / std::to_string(index)});
   }
-  for (LocalProcess& process : processes) process.handle = ProcessHandle::Load(GetPidPath(process.node.name));
+  uint32_t mount_number = 0;
+  for (LocalProcess& process : processes) {
+    process.handle = ProcessHandle::Load(GetPidPath(process.node.name));
+    if (!has_metrics_) continue;
+    process.metrics_address =
+        MakeMetricsAddress(config_.nodes[0], process.IsMount(), process.IsMount() ? ++mount_number : process.node.id);
+  }
   return processes;
 }
 
@@ -184,9 +198,15 @@ Status LocalCluster::Configure(ClusterConfig config, uint32_t mount_count) {
   return CreateMissingCertificates(GetFiles(), config_).status();
 }
 
+Status LocalCluster::EnableMetrics() {
+  has_metrics_ = true;
+  return ReplaceLocalFile(directory_ / kMetricsFile, "");
+}
+
 Result<UniqueDescriptor> LocalCluster::SpawnProcess(const LocalProcess& process) const {
   std::vector<std::string> arguments = {process.GetRoleName(), "--config", GetFiles().config_path, "--ready-fd",
                                         std::to_string(kReadyDescriptor)};
+  if (has_metrics_) arguments.insert(arguments.end(), {"--metrics-address", process.metrics_address});
   FIRN_RETURN_IF_ERROR(CleanUpAfterProcess(process));
   if (process.IsMount()) {
     FIRN_RETURN_IF_ERROR(CreateLocalDirectory(process.directory));

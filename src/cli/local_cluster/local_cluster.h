@@ -15,6 +15,7 @@ struct LocalProcess {
   NodeConfig node;                  // For a mount, the id is 0 and the role is kClientRole.
   std::filesystem::path directory;  // The data directory or the mount point.
   ProcessHandle handle;
+  std::string metrics_address;  // Empty unless the cluster has metrics.
 
   bool IsMount() const { return node.role == kClientRole; }
   bool IsAlive() const { return handle.IsAlive(); }
@@ -52,6 +53,9 @@ class LocalCluster {
   // process runs and the stored ones are not free.
   Status Configure(ClusterConfig config, uint32_t mount_count);
 
+  // Each process that starts from now on serves metrics, on a loopback address of its own.
+  Status EnableMetrics();
+
   // Starts those of `processes` that are not alive, and waits until they accept requests.
   Status StartProcesses(const std::vector<LocalProcess>& processes) const;
 
@@ -69,6 +73,7 @@ class LocalCluster {
   std::filesystem::path directory_;
   ClusterConfig config_;
   uint32_t mount_count_ = 0;
+  bool has_metrics_ = false;
   UniqueDescriptor lock_;
   PortReservation ports_;
 };

@@ -49,16 +49,18 @@ void PrintProcessesAsJson(const LocalCluster& cluster, ShardsByLeader leaders) {
   Json output = {{"processes", Json::array()}, {"mounts", Json::array()}};
   for (const LocalProcess& process : cluster.ListProcesses()) {
     const Json directory = process.directory.string();
-    output["processes"].push_back({{"name", process.node.name},
-                                   {"role", process.GetRoleName()},
-                                   {"pid", process.IsAlive() ? Json(process.handle.GetPid()) : Json()},
-                                   {"address", process.node.address.empty() ? Json() : Json(process.node.address)},
-                                   {"data_dir", process.IsMount() ? Json() : directory},
-                                   {"leader", !leaders[process.node.id].empty()},
-                                   {"led_shards", leaders[process.node.id]},
-                                   {"state", GetStateName(process.handle)},
-                                   {"mount_point", process.IsMount() ? directory : Json()},
-                                   {"log", cluster.GetLogPath(process).string()}});
+    output["processes"].push_back(
+        {{"name", process.node.name},
+         {"role", process.GetRoleName()},
+         {"pid", process.IsAlive() ? Json(process.handle.GetPid()) : Json()},
+         {"address", process.node.address.empty() ? Json() : Json(process.node.address)},
+         {"metrics_address", process.metrics_address.empty() ? Json() : Json(process.metrics_address)},
+         {"data_dir", process.IsMount() ? Json() : directory},
+         {"leader", !leaders[process.node.id].empty()},
+         {"led_shards", leaders[process.node.id]},
+         {"state", GetStateName(process.handle)},
+         {"mount_point", process.IsMount() ? directory : Json()},
+         {"log", cluster.GetLogPath(process).string()}});
     if (process.IsMount()) output["mounts"].push_back(directory);
   }
   PrintJson(output);

@@ -120,6 +120,7 @@ void UpOptions::AddBackendOptions(CLI::App& command) {
 }
 
 void UpOptions::AddTo(CLI::App& command) {
+  command.add_flag("--metrics", has_metrics_, "Processes that start from now on serve metrics; see `status --json`");
   command.add_option("--mounts", mount_count_, "Mounts, at DIR/mnt/0 and following")
       ->transform(RemoveLeadingZeros)
       ->check(MakeRangeValidator(0, kMaxProcessCount))

@@ -23,6 +23,7 @@ class UpOptions {
   Result<ClusterConfig> BuildConfig(const ClusterConfig& current) const;
 
   std::optional<uint32_t> GetMountCount() const { return mount_count_; }
+  bool has_metrics() const { return has_metrics_; }
   // On an existing cluster it changes the cluster map, and not the configuration.
   std::optional<uint32_t> GetMetaReplicaCount() const { return meta_replica_count_; }
 
@@ -36,6 +37,7 @@ class UpOptions {
   void AddBackendOptions(CLI::App& command);
 
   std::optional<uint32_t> mount_count_;
+  bool has_metrics_ = false;
   std::optional<uint32_t> meta_replica_count_;
   std::map<Role, std::optional<uint32_t>> node_counts_;
   std::vector<std::function<void(ClusterConfig&)>> changes_;
