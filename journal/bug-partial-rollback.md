@@ -30,5 +30,15 @@ A file was moved from a public directory into a private one on another shard, an
 Nothing tells which name is the later one, so a relinked file now requires the path restrictions of all its names, which `ResolveFindings` enforces as after a restore. The cost is that a relinked file with
 genuine links in differently protected directories becomes private too.
 
-Open: if both directories are on the rolled-back shard and the inode is not, the link count agrees, and the scan does not have `Inode.parents` to notice the move. A lost `chmod` of a directory likewise opens
-what was written below it on other shards, and no surviving record tells of that.
+That left two cases of the same kind. If both directories are on the rolled-back shard and the inode is not, the link count agrees. And a moved directory got no
+restrictions at all, although files below it on other shards kept their later content. The sums now cover `Inode.parents` too, and one rule applies to files and directories:
+the result needs the restrictions of every directory that has a name for the inode or that the inode records. All paths are read before the first repair, which would change them.
+
+| Option | Outcome |
+| --- | --- |
+| Make every moved inode private | Not built. It would also cover a lost `chmod` of the target, but not the other files there, and it closes public trees |
+| Compare the inode's ctime with the time of the rollback | Not built. It rests on the clocks of two shards |
+| Compare the recorded directories. Chosen | A list that is only incomplete, as in files of 0.2.0, costs two more scans and changes nothing |
+
+No fix is possible for a lost `chmod` of a directory, or a move of one whose inode and both parents are rolled back. The surviving shards are then byte for byte those of a history
+without that call. The only safe result would close all content that has changed below any directory of the shard, the root included.

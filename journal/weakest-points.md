@@ -44,7 +44,7 @@ All are from reading, unless the row says otherwise.
 | A running restore's chunks are not repaired. A stub's new copy gets no name if the search of its directory takes over 2 s | |
 | Mappings and `sendfile` can show old bytes for a moment if their own mount is slow or busy with the file. A reader that gets no CPU between taking a page and reading the size can copy padding | `page-cache.md` |
 | `st_blocks` is too high while the count of one call's removed extents takes over 2 s, which needs millions of them | `docs/storage.md` |
-| A rollback of one shard that undoes the `chmod` of a directory opens what was written below it on other shards | `bug-partial-rollback.md` |
+| A rollback of one shard that undoes the `chmod` of a directory opens what was written below it on other shards. No record survives, so no fix is possible | `bug-partial-rollback.md` |
 | An undelete that no archive node has recorded is undone by a restore, with a warning. A name hint is outdated if another mount renamed an open empty or released file in a directory on another shard | `recovery-acceptance.md` |
 | Replicas of a shard are never compared, and its store has no scrubber. Three replicas that all lack records give no checkpoint and no backup, and no command repairs them | `key_value_store.md` |
 | A restore reserves only the released bytes but stores each chunk that has one, so really full data disks can refuse it. A reader can wait two claim timeouts too long behind a bulk sweep | `hsm-scheduling.md` |

@@ -23,31 +23,38 @@ uint64_t HashFields(Fid fid, uint64_t type, Fid parent) {
 
 uint64_t HashName(Fid fid, uint32_t type, Fid parent) { return HashFields(fid, type, type == S_IFDIR ? parent : 0); }
 uint64_t HashSubdirectory(Fid parent) { return HashFields(parent, 0, 0); }
+uint64_t HashFileParent(Fid fid, Fid parent) { return HashFields(fid, 1, parent); }
+
+}  // namespace
 
 // Over a consistent namespace, the terms of each FID add up to zero modulo 2^64.
-void ForEachTerm(const pb::ScanShardResponse& page, FunctionRef<void(Fid fid, uint64_t term)> add_term) {
+void LinkSums::ForEachTerm(const pb::ScanShardResponse& page, FunctionRef<void(Fid, uint64_t)> add_term) const {
   for (const auto& record : page.inodes()) {
     const pb::Attributes& inode = record.attributes();
     uint64_t expected = GetExpectedNameCount(inode) * HashName(inode.fid(), inode.mode() & S_IFMT, inode.parent());
     if (S_ISDIR(inode.mode())) expected += (uint64_t{inode.link_count()} - 2) * HashSubdirectory(inode.fid());
+    for (const Fid parent : record.parents()) expected += HashFileParent(inode.fid(), parent);
     add_term(inode.fid(), -expected);
   }
   for (const auto& record : page.entries()) {
     const pb::DirectoryEntry& entry = record.entry();
     add_term(entry.fid(), HashName(entry.fid(), entry.type(), record.parent()));
-    if (entry.type() == S_IFDIR) add_term(record.parent(), HashSubdirectory(record.parent()));
+    if (entry.type() == S_IFDIR) {
+      add_term(record.parent(), HashSubdirectory(record.parent()));
+    } else if (compares_file_parents_) {
+      add_term(entry.fid(), HashFileParent(entry.fid(), record.parent()));
+    }
   }
 }
-
-}  // namespace
 
 uint32_t GetExpectedNameCount(const pb::Attributes& inode) {
   if (inode.fid() == kRootFid) return 0;
   return S_ISDIR(inode.mode()) ? 1 : inode.link_count();
 }
 
-LinkSums::LinkSums(uint64_t estimated_inode_count)
-    : bucket_sums_(std::max(kMinBucketCount, estimated_inode_count / kInodesPerBucket)) {}
+LinkSums::LinkSums(uint64_t estimated_inode_count, bool compares_file_parents)
+    : compares_file_parents_(compares_file_parents),
+      bucket_sums_(std::max(kMinBucketCount, estimated_inode_count / kInodesPerBucket)) {}
 
 size_t LinkSums::GetBucket(Fid fid) const { return HashFields(fid, 0, fid) % bucket_sums_.size(); }
 

@@ -22,7 +22,9 @@ class LinkSums {
   // Scans all shards. Returns false after a failure.
   using Scanner = Function<Task<bool>(PageVisitor visitor)>;
 
-  explicit LinkSums(uint64_t estimated_inode_count);
+  // With `compares_file_parents`, a file is also unbalanced if the `parents` of its record are not the directories of
+  // its names. That list can be inexact; see meta/state/parents.h.
+  explicit LinkSums(uint64_t estimated_inode_count, bool compares_file_parents = false);
 
   // Takes each page of one scan of all shards.
   void AddPage(const pb::ScanShardResponse& page);
@@ -33,7 +35,9 @@ class LinkSums {
 
  private:
   size_t GetBucket(Fid fid) const;
+  void ForEachTerm(const pb::ScanShardResponse& page, FunctionRef<void(Fid fid, uint64_t term)> add_term) const;
 
+  bool compares_file_parents_;
   std::vector<uint64_t> bucket_sums_;
   uint64_t inode_count_ = 0;
 };

@@ -85,6 +85,14 @@ class FindingResolver {
   Task<Status> SearchNames() {
     FIRN_CO_RETURN_IF_ERROR(co_await context_.RunForEachShard([this](ShardId shard) { return SearchShard(shard); }));
     has_directories_ = true;
+    for (const auto& [fid, file] : searched_files_) {
+      const auto directory = directories_.find(fid);
+      if (directory == directories_.end()) continue;
+      pb::RecoveryName& name = *kept_names_.emplace_back(GetShard(fid), Reconcile()).second.add_recorded_names();
+      name.set_fid(fid);
+      name.set_parent(directory->second.first);
+      name.set_name(directory->second.second);
+    }
     for (auto& [shard, record] : kept_names_) {
       FIRN_CO_RETURN_IF_ERROR(co_await AddRestrictions(*record.mutable_recorded_names()));
       FIRN_CO_RETURN_IF_ERROR(co_await run_.Reconcile(shard, std::move(record)));

@@ -26,14 +26,18 @@ constexpr uint64_t kEstimatedInodeCount = uint64_t{1} << 30;
 struct Links {
   pb::Attributes inode;  // Its link count is 0 if it does not exist.
   std::vector<pb::RecoveryName> names;
+  std::set<Fid> former_parents;  // The directories that the inode lists, and that have no name for it.
+  pb::PathRestrictions required_restrictions;
 };
 
-Finding MakeFinding(Finding::Kind kind, const pb::Attributes& inode, const pb::RecoveryName& name) {
+Finding MakeFinding(Finding::Kind kind, const Links& links, const pb::RecoveryName& name) {
   Finding finding;
   finding.set_fid(name.fid());
   finding.set_kind(kind);
-  finding.set_uid(inode.uid());
-  finding.set_size(inode.size());
+  finding.set_uid(links.inode.uid());
+  finding.set_size(links.inode.size());
+  if (!links.required_restrictions.hashes().empty() && kind != Finding::UNNAMED)
+    *finding.mutable_required_restrictions() = links.required_restrictions;
   finding.set_parent(name.parent());
   finding.set_name(name.name());
   return finding;
@@ -52,29 +56,39 @@ std::vector<pb::RecoveryName> TakeInvalidNames(Links& links, bool is_unreachable
   return names;
 }
 
-bool IsLinkedFile(const Links& links) { return S_ISREG(links.inode.mode()) && links.names.size() > 1; }
+// False for a file that is unbalanced only because its list of directories is incomplete.
+bool NeedsRepair(const Links& links) {
+  return S_ISDIR(links.inode.mode()) || links.inode.link_count() != links.names.size() || !links.former_parents.empty();
+}
 
-std::set<Fid> ListParentsOfLinkedFiles(std::span<const Links> batch) {
-  std::set<Fid> parents;
-  for (const Links& links : batch) {
-    if (!IsLinkedFile(links)) continue;
-    for (const pb::RecoveryName& name : links.names) parents.insert(name.parent());
-  }
-  return parents;
+// The directories and names under which the content may have been written. Empty unless there are several.
+std::vector<std::pair<Fid, std::string_view>> ListPossibleNames(const Links& links) {
+  std::vector<std::pair<Fid, std::string_view>> names;
+  for (const pb::RecoveryName& name : links.names) names.emplace_back(name.parent(), name.name());
+  for (const Fid parent : links.former_parents) names.emplace_back(parent, "");
+  const bool has_content = S_ISREG(links.inode.mode()) || S_ISDIR(links.inode.mode());
+  if (!has_content || names.size() < 2) names.clear();
+  return names;
 }
 
 // Any one of the names may have been the only one when the content was written, so each needs the protection of all.
 // ResolveFindings enforces that.
-pb::PathRestrictions MergeRestrictions(const meta::PathRestrictionReader& paths, const Links& links) {
-  std::set<uint64_t> hashes;
-  for (const pb::RecoveryName& name : links.names) {
-    const pb::PathRestrictions required =
-        paths.FindRequiredRestrictions(name.parent(), name.name(), links.inode.uid(), links.inode.gid());
-    hashes.insert(required.hashes().begin(), required.hashes().end());
+Task<Status> ReadRequiredRestrictions(meta::PathRestrictionReader paths, std::span<Links> all_links) {
+  std::set<Fid> parents;
+  for (const Links& links : all_links) {
+    for (const auto& [parent, name] : ListPossibleNames(links)) parents.insert(parent);
   }
-  pb::PathRestrictions merged;
-  merged.mutable_hashes()->Assign(hashes.begin(), hashes.end());
-  return merged;
+  FIRN_CO_RETURN_IF_ERROR(co_await paths.ReadPaths(std::move(parents)));
+  for (Links& links : all_links) {
+    std::set<uint64_t> hashes;
+    for (const auto& [parent, name] : ListPossibleNames(links)) {
+      const pb::PathRestrictions required =
+          paths.FindRequiredRestrictions(parent, name, links.inode.uid(), links.inode.gid());
+      hashes.insert(required.hashes().begin(), required.hashes().end());
+    }
+    links.required_restrictions.mutable_hashes()->Assign(hashes.begin(), hashes.end());
+  }
+  co_return Status();
 }
 
 class NameRepairer {
@@ -83,7 +97,7 @@ class NameRepairer {
 
   Task<Status> Run() {
     context_.BeginStep("comparing the names with the inodes", 0);
-    LinkSums sums(kEstimatedInodeCount);
+    LinkSums sums(kEstimatedInodeCount, /*compares_file_parents=*/true);
     const auto add_page = [&](const pb::ScanShardResponse& page) {
       sums.AddPage(page);
       for (const auto& record : page.inodes()) {
@@ -137,7 +151,11 @@ class NameRepairer {
     };
     const auto collect_links = [&](const pb::ScanShardResponse& page) {
       for (const auto& record : page.inodes()) {
-        if (Links* found = find_links(record.attributes().fid())) found->inode = record.attributes();
+        Links* found = find_links(record.attributes().fid());
+        if (found == nullptr) continue;
+        found->inode = record.attributes();
+        found->former_parents.insert(record.parents().begin(), record.parents().end());
+        if (S_ISDIR(found->inode.mode())) found->former_parents.insert(found->inode.parent());
       }
       for (const auto& record : page.entries()) {
         Links* found = find_links(record.entry().fid());
@@ -149,7 +167,13 @@ class NameRepairer {
         name.set_project(directories_[record.parent()].project);
       }
     };
-    co_await ScanShards(collect_links);
+    if (!co_await ScanShards(collect_links)) co_return false;
+    for (Links& file : links) {
+      for (const pb::RecoveryName& name : file.names) file.former_parents.erase(name.parent());
+    }
+    std::erase_if(links, std::not_fn(NeedsRepair));
+    // Before any directory gets another parent.
+    status_ = co_await ReadRequiredRestrictions(run_.MakePathReader(), links);
     for (size_t begin = 0; status_.ok() && begin < links.size(); begin += kInodesPerCommand) {
       const auto batch = std::span(links).subspan(begin, std::min(kInodesPerCommand, links.size() - begin));
       status_ = co_await RemoveInvalidNames(batch, are_unreachable);
@@ -166,7 +190,7 @@ class NameRepairer {
         *removals[GetShard(name.parent())].add_removed_names() = name;
         // A directory that is left without a name is reported with its new one.
         if (links.inode.link_count() == 0 || !links.names.empty())
-          *findings[GetShard(name.fid())].add_added_findings() = MakeFinding(Finding::NAME_REMOVED, links.inode, name);
+          *findings[GetShard(name.fid())].add_added_findings() = MakeFinding(Finding::NAME_REMOVED, links, name);
       }
     }
     // A repeat could not report a name that is removed and has no finding.
@@ -186,8 +210,6 @@ class NameRepairer {
     }
     const Result<pb::RecoveryResult> result = co_await run_.Reconcile(kFirstShard, std::move(lost_found));
     FIRN_CO_RETURN_IF_ERROR(result);
-    meta::PathRestrictionReader paths = run_.MakePathReader();
-    FIRN_CO_RETURN_IF_ERROR(co_await paths.ReadPaths(ListParentsOfLinkedFiles(batch)));
     Commands commands;
     for (auto added_name = result->names().begin(); Links & links : batch) {
       if (links.inode.link_count() == 0) continue;
@@ -198,9 +220,7 @@ class NameRepairer {
       if (is_directory && first_name.parent() == links.inode.parent()) continue;
       if (is_directory) directories_[first_name.fid()].parent = first_name.parent();
       Reconcile& command = commands[GetShard(first_name.fid())];
-      Finding& finding = *command.add_added_findings() =
-          MakeFinding(is_unnamed ? Finding::UNNAMED : Finding::RELINKED, links.inode, first_name);
-      if (IsLinkedFile(links)) *finding.mutable_required_restrictions() = MergeRestrictions(paths, links);
+      *command.add_added_findings() = MakeFinding(is_unnamed ? Finding::UNNAMED : Finding::RELINKED, links, first_name);
       pb::RecoveryCommand::Relink& relink = *command.add_relinks();
       relink.set_fid(first_name.fid());
       relink.set_project(first_name.project());

@@ -10,7 +10,7 @@ import pytest
 
 from support.errors import get_errno
 from support.files import create_directories, write_file
-from support.marks import expect_failure, requires_root
+from support.marks import requires_root
 from support.recovery import POSITION_DELAY, run_operator_command
 from support.users import OTHER_USER
 
@@ -74,14 +74,8 @@ def test_removing_a_revived_name_keeps_the_renamed_file(cluster, spans_shards):
     assert kept_path.read_bytes() == content
 
 
-@pytest.mark.parametrize(
-    ("target_shard", "target_mode"),
-    [
-        (1, 0o755),
-        (1, 0o700),
-        pytest.param(2, 0o700, marks=expect_failure("the link count agrees with the one revived name")),
-    ],
-)
+@pytest.mark.parametrize("target_mode", [0o755, 0o700])
+@pytest.mark.parametrize("target_shard", [1, 2])
 def test_revived_name_exposes_nothing_that_was_written_in_a_private_directory(cluster, target_shard, target_mode):
     first, second = create_directory_on_each_shard(cluster)
     (first / "file").write_text("draft")
@@ -89,10 +83,27 @@ def test_revived_name_exposes_nothing_that_was_written_in_a_private_directory(cl
     target = create_directory_on_shard(cluster.mounts[0], target_shard)
     target.chmod(target_mode)
 
-    roll_back_second_shard(cluster, lambda: path.rename(target / "file").write_text("secret"))
+    report = roll_back_second_shard(cluster, lambda: path.rename(target / "file").write_text("secret"))
 
+    assert [kind for kind, _ in report] == ["relinked"]
     assert path.read_text() == "secret"
     assert OTHER_USER.call(get_errno, path.read_text) == (errno.EACCES if target_mode == 0o700 else 0)
+
+
+@pytest.mark.parametrize(("tree_shard", "target_shard"), [(1, 2), (2, 1)])
+def test_revived_directory_exposes_nothing_that_was_written_in_a_private_one(cluster, tree_shard, target_shard):
+    first, second = create_directory_on_each_shard(cluster)
+    tree = create_directory_on_shard(second, tree_shard)
+    path = tree / "file"
+    (first / "file").write_text("draft")
+    (first / "file").rename(path)
+    target = create_directory_on_shard(cluster.mounts[0], target_shard)
+    target.chmod(0o700)
+
+    roll_back_second_shard(cluster, lambda: (tree.rename(target / "tree") / "file").write_text("secret"))
+
+    assert path.read_text() == "secret"
+    assert OTHER_USER.call(get_errno, path.read_text) == errno.EACCES
 
 
 def test_name_of_a_rolled_back_file_can_be_removed(cluster):

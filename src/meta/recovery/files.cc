@@ -151,8 +151,8 @@ void EnforceRestrictions(ShardState& state, const pb::RecoveryName& name) {
   const Finding finding = GetFinding(state, name.fid()).value_or(Finding());
   const AllowedUsers users = GetAllowedUsers(finding.required_restrictions(), name.path_restrictions());
   if (!name.has_path_restrictions() || users == AllowedUsers::kAll) return;
-  std::optional<pb::Inode> inode = GetNamedFile(state, name.fid());
-  if (!inode) return;
+  std::optional<pb::Inode> inode = state.GetInode(name.fid());
+  if (!inode || inode->attributes().link_count() == 0) return;
   inode->mutable_attributes()->clear_access_acl();
   inode->mutable_attributes()->set_mode(inode->attributes().mode() & (S_IFMT | S_IRWXU));
   if (users == AllowedUsers::kSuperuser) {
@@ -460,7 +460,10 @@ void PutFinding(ShardState& state, const Finding& finding) {
 }
 
 void AddFinding(ShardState& state, const Finding& finding) {
-  if (!GetFinding(state, finding.fid())) PutFinding(state, finding);
+  Finding stored = GetFinding(state, finding.fid()).value_or(finding);
+  if (!stored.has_required_restrictions() && finding.has_required_restrictions())
+    *stored.mutable_required_restrictions() = finding.required_restrictions();
+  PutFinding(state, stored);
 }
 
 void RecordFindingName(ShardState& state, const pb::RecoveryName& name) {

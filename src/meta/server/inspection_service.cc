@@ -54,7 +54,7 @@ void FindLayoutErrors(const ShardState& state, const pb::Inode& inode, std::vect
   }
 }
 
-void AddInode(const ShardState& state, Fid fid, pb::Inode inode, pb::ScanShardResponse& response) {
+void AddInode(const ShardState& state, Fid fid, pb::Inode inode, bool lists_parents, pb::ScanShardResponse& response) {
   inode.mutable_attributes()->set_fid(fid);
   inode.set_resident_bytes(GetResidentBytes(inode));
   std::vector<std::string> errors = hsm::FindInconsistencies(state, inode);
@@ -67,6 +67,12 @@ void AddInode(const ShardState& state, Fid fid, pb::Inode inode, pb::ScanShardRe
   record.set_resident_bytes(inode.resident_bytes());
   record.set_is_charged_orphan(inode.is_charged_orphan());
   record.mutable_errors()->Add(errors.begin(), errors.end());
+  if (!lists_parents) return;
+  *record.mutable_parents() = inode.parents();
+  if (inode.overflow_name_count() == 0) return;
+  for (const Fid parent : ListParents(state, inode)) {
+    if (std::ranges::count(inode.parents(), parent) == 0) record.add_parents(parent);
+  }
 }
 
 }  // namespace
@@ -121,7 +127,7 @@ Task<Result<pb::ScanShardResponse>> InspectionService::ScanShard(const CallConte
       return false;
     }
     if (table == Table::kInode) {
-      AddInode(state, GetKeyInteger(key, 0), DecodeInode(value), response);
+      AddInode(state, GetKeyInteger(key, 0), DecodeInode(value), request.is_for_recovery(), response);
     } else {
       pb::ScanShardResponse::Entry& entry = *response.add_entries();
       entry.set_parent(GetKeyInteger(key, 0));
