@@ -72,6 +72,11 @@ struct ClusterConfig {
   // The shortest pause between two comparisons of a shard's replicas. 0 never compares or scrubs them.
   Duration meta_scrub_interval = 10min;
 
+  // A directory is split over shards when it has this many names, or when it overloads its shard. 0 never splits by
+  // size.
+  uint32_t split_name_count = 0;
+  bool split_hot_directories = false;
+
   Duration lease_duration = 3s;
   // A client uses its leases only for this long after its last request to their shard, so a new leader waits no longer
   // for it. A value of lease_duration or more saves up to one read a second for each session. See journal/failover.md.

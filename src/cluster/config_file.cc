@@ -55,6 +55,8 @@ void VisitFields(auto& config, auto visit) {
   visit("replacement_delay", config.replacement_delay);
   visit("leader_balancing_delay", config.leader_balancing_delay);
   visit("meta_scrub_interval", config.meta_scrub_interval);
+  visit("split_name_count", config.split_name_count);
+  visit("split_hot_directories", config.split_hot_directories);
   visit("lease_duration", config.lease_duration);
   visit("session_lease_duration", config.session_lease_duration);
   visit("purge_delay", config.purge_delay);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/partitions.h"
+
 namespace firn {
 
 ShardId GetHomeShard(const pb::Mutation& mutation) {
@@ -11,7 +13,8 @@ ShardId GetHomeShard(const pb::Mutation& mutation) {
     case pb::Mutation::kLink:
       return GetShard(std::max(mutation.link().parent(), mutation.link().fid()));
     case pb::Mutation::kRemove:
-      return GetShard(std::max(mutation.remove().parent(), mutation.remove().entry().fid()));
+      return std::max(GetShard(std::max(mutation.remove().parent(), mutation.remove().entry().fid())),
+                      GetLastShard(mutation.partitions()));
     case pb::Mutation::kRemoveBatch:
       return GetShard(mutation.remove_batch().parent());
     case pb::Mutation::kImportFiles:
@@ -22,9 +25,12 @@ ShardId GetHomeShard(const pb::Mutation& mutation) {
       return mutation.undelete_batch().items().empty() ? 0 : GetShard(mutation.undelete_batch().items(0).parent());
     case pb::Mutation::kRename: {
       const pb::Rename& rename = mutation.rename();
-      return GetShard(
-          std::max({rename.source_parent(), rename.source().fid(), rename.target_parent(), rename.target().fid()}));
+      const Fid highest_fid =
+          std::max({rename.source_parent(), rename.source().fid(), rename.target_parent(), rename.target().fid()});
+      return std::max(GetShard(highest_fid), GetLastShard(mutation.partitions()));
     }
+    case pb::Mutation::kUpdateDirectory:
+      return GetLastShard(mutation.partitions());
     case pb::Mutation::kSetLock:
       return GetShard(mutation.set_lock().lock().fid());
     case pb::Mutation::kSetXattr:

@@ -81,6 +81,7 @@ void CopyPermissions(const pb::Attributes& source, pb::Attributes& destination) 
   destination.set_gid(source.gid());
   destination.set_xattr_version(source.xattr_version());
   destination.set_project(source.project());
+  if (source.has_partitions()) *destination.mutable_partitions() = source.partitions();
   // Setting a string allocates, even if it is empty.
   if (destination.access_acl() != source.access_acl()) destination.set_access_acl(source.access_acl());
   if (destination.default_acl() != source.default_acl()) destination.set_default_acl(source.default_acl());

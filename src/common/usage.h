@@ -78,7 +78,7 @@ struct Charge {
 
 // The last two arguments are the fields of pb::Inode.
 inline Charge GetCharge(const pb::Attributes& attributes, uint64_t resident_bytes, bool is_charged_orphan) {
-  if (attributes.link_count() == 0 && !is_charged_orphan) return {};
+  if ((attributes.link_count() == 0 && !is_charged_orphan) || attributes.is_partition()) return {};
   Charge charge{{attributes.uid(), attributes.gid(), attributes.project()}, {.files = 1}};
   if (!S_ISREG(attributes.mode())) return charge;
   charge.usage.bytes = attributes.size();

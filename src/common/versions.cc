@@ -10,9 +10,10 @@ namespace {
 
 // One row for each level, from kFirstFeatureLevel on. A released row never changes.
 constexpr auto kReleasedLevels = std::to_array<LevelFormats>({
-    {6, 4, pb::COMMAND_VERSION_FORMAT_4},  // 0.4.0, and the data of all earlier releases.
-    {6, 4, pb::COMMAND_VERSION_FORMAT_4},  // kFiveVotersLevel
-    {6, 4, pb::COMMAND_VERSION_FORMAT_4},  // kSiteObjectsLevel
+    {6, 4, pb::COMMAND_VERSION_FORMAT_4},           // 0.4.0, and the data of all earlier releases.
+    {6, 4, pb::COMMAND_VERSION_FORMAT_4},           // kFiveVotersLevel
+    {6, 4, pb::COMMAND_VERSION_FORMAT_4},           // kSiteObjectsLevel
+    {6, 4, pb::COMMAND_VERSION_SPLIT_DIRECTORIES},  // kSplitDirectoriesLevel
 });
 
 // The highest wire version of the previous release, or 6 while that is higher.

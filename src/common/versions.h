@@ -18,6 +18,7 @@ using FeatureLevel = uint32_t;
 inline constexpr FeatureLevel kFirstFeatureLevel = 1;
 inline constexpr FeatureLevel kFiveVotersLevel = 2;
 inline constexpr FeatureLevel kSiteObjectsLevel = 3;
+inline constexpr FeatureLevel kSplitDirectoriesLevel = 4;
 
 // The formats that a cluster writes while a level is active.
 struct LevelFormats {

@@ -11,21 +11,22 @@ namespace firn::meta {
 
 // The first byte of each key in a shard's store. Integers in keys are big-endian. Part of the stored format.
 enum class Table : char {
-  kHeader = 'H',      // -> ShardHeader
-  kBranch = 'B',      // branch id -> the HistoryPosition at which it ended, if it has a change
-  kFinding = 'b',     // complement of a fid -> RecoveryFinding, during a restore
-  kInode = 'i',       // fid -> Inode
-  kEntry = 'e',       // parent, name -> fid, type
-  kExtent = 'x',      // fid, layer unless it is 0, end offset -> Extent
-  kChunk = 'c',       // chunk id -> number of extents that reference it
-  kChunkEvent = 'C',  // sequence -> ChunkEvent
-  kOrphan = 'O',      // fid -> its kDeletion key, or empty
-  kSession = 'S',     // session id -> SessionRecord
-  kReply = 'R',       // session id, request id -> StoredReply
-  kIntent = 'I',      // log index -> PrepareRequest
-  kDecision = 'D',    // term, sequence -> Decision
-  kXattrs = 'X',      // fid -> XattrList
-  kLock = 'K',        // fid, session id, owner, is_flock -> LockRecord
+  kHeader = 'H',           // -> ShardHeader
+  kBranch = 'B',           // branch id -> the HistoryPosition at which it ended, if it has a change
+  kFinding = 'b',          // complement of a fid -> RecoveryFinding, during a restore
+  kInode = 'i',            // fid -> Inode
+  kEntry = 'e',            // parent, name -> fid, type
+  kExtent = 'x',           // fid, layer unless it is 0, end offset -> Extent
+  kChunk = 'c',            // chunk id -> number of extents that reference it
+  kChunkEvent = 'C',       // sequence -> ChunkEvent
+  kOrphan = 'O',           // fid -> its kDeletion key, or empty
+  kSession = 'S',          // session id -> SessionRecord
+  kReply = 'R',            // session id, request id -> StoredReply
+  kIntent = 'I',           // log index -> PrepareRequest
+  kDecision = 'D',         // term, sequence -> Decision
+  kXattrs = 'X',           // fid -> XattrList
+  kDirectoryLayout = 'y',  // fid of a split directory or of a partition -> DirectoryLayout
+  kLock = 'K',             // fid, session id, owner, is_flock -> LockRecord
 
   kLayoutCleanup = 'w',  // fid -> empty, or the Inode of a collected orphan whose extents are still stored
   kReclamation = 'v',    // fid -> empty, while NeedsReclamation holds
