@@ -88,9 +88,6 @@ void AddMountCommand(CLI::App& app, ExitStatus& exit_status) {
   AddConfigOptions(command, arguments->files)->required();
   command.add_flag("--colocate-directories", arguments->client.colocate_directories,
                    "Do not spread the directories of a parallel job over the shards");
-  command.add_flag("--subscribe-to-shared-directories,!--no-subscribe-to-shared-directories",
-                   arguments->client.subscribe_to_shared_directories,
-                   "Receive the new names of busy directories that a few other mounts change too");
   command.add_flag("--cache-file-names", arguments->cache_file_names,
                    "Faster repeated stat; an unlink or rename on another mount may wait up to 1 s");
   command.add_flag("--no-restore-on-read", arguments->refuses_restores,

@@ -16,17 +16,14 @@ constexpr Duration kCandidateRetention = 3s;
 constexpr Duration kRejectionDuration = 10s;
 constexpr Duration kRequestInterval = 20ms;
 
-// In a shared directory, each saved lookup of an absent name comes with saved lookups of pushed entries.
-constexpr int kAnnouncementWeight = 4;
-constexpr int kSavedLookupWeight = 1;
-constexpr int kSharedSavedLookupWeight = 5 * kAnnouncementWeight;
-constexpr int kMaxBalanceInLookups = 32;
+// In saved lookups. An announcement costs a poll, and the change waits for it.
+constexpr int kAnnouncementCost = 4;
+constexpr int kMaxBalance = 32;
 
 }  // namespace
 
 DirectorySubscriptions::DirectorySubscriptions(const ClientOptions& options, Duration lease_duration)
     : min_miss_count_(options.misses_before_subscription),
-      saved_lookup_weight_(options.subscribe_to_shared_directories ? kSharedSavedLookupWeight : kSavedLookupWeight),
       renewal_margin_(lease_duration / 3),
       subscriptions_(kMaxSubscriptionCount, lease_duration),
       candidates_(kMaxCandidateCount, kCandidateRetention),
@@ -49,7 +46,7 @@ void DirectorySubscriptions::RecordName(Fid directory, std::string_view name) {
 void DirectorySubscriptions::RecordAnnouncement(Fid directory, std::string_view name) {
   Subscription* subscription = subscriptions_.Find(directory);
   if (subscription == nullptr) return;
-  subscription->balance -= kAnnouncementWeight;
+  subscription->balance -= kAnnouncementCost;
   if (subscription->balance >= 0) return RecordName(directory, name);
   rejected_directories_.Update(directory);
   Cancel(directory, *subscription);
@@ -66,8 +63,7 @@ bool DirectorySubscriptions::IsAbsent(Fid directory, std::string_view name) {
   Subscription* subscription = subscriptions_.Find(directory);
   if (subscription == nullptr || subscription->expiry <= GetNow() + renewal_margin_) return false;
   if (subscription->name_hashes.contains(HashName(name))) return false;
-  subscription->balance =
-      std::min(subscription->balance + saved_lookup_weight_, kMaxBalanceInLookups * saved_lookup_weight_);
+  subscription->balance = std::min(subscription->balance + 1, kMaxBalance);
   return true;
 }
 
@@ -81,7 +77,7 @@ void DirectorySubscriptions::PrepareLookup(pb::LookupRequest& request, uint64_t&
     if (rejected_directories_.Find(directory) != nullptr) return;
     candidates_.Erase(directory);
     subscription = &subscriptions_.Update(directory);
-    *subscription = {.id = ++last_request_id, .balance = kMaxBalanceInLookups * saved_lookup_weight_};
+    *subscription = {.id = ++last_request_id, .balance = kMaxBalance};
   } else if (now + renewal_margin_ < subscription->expiry || now < subscription->next_request_time ||
              subscription->name_hashes.contains(HashName(request.name()))) {
     return;

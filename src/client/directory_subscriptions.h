@@ -44,7 +44,7 @@ class DirectorySubscriptions {
     uint64_t id = 0;
     TimePoint expiry;
     TimePoint next_request_time;  // So that concurrent lookups do not all fetch the names.
-    int balance = 0;              // Saved lookups less announcements, each by its weight.
+    int balance = 0;              // Saved lookups less the cost of the announcements.
     absl::flat_hash_set<uint32_t> name_hashes;
   };
   struct Candidate {
@@ -55,7 +55,6 @@ class DirectorySubscriptions {
   void Cancel(Fid directory, const Subscription& subscription);
 
   const uint32_t min_miss_count_;
-  const int saved_lookup_weight_;
   const Duration renewal_margin_;
   ExpiringMap<Fid, Subscription> subscriptions_;
   ExpiringMap<Fid, Candidate> candidates_;

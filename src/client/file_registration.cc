@@ -70,7 +70,10 @@ Task<> FileRegistration::AdoptCreate(const Caller& caller, const pb::MutateRespo
   handles.RecordGrant(file_.fid, {file_.session.GetId(), response.term()});
   if (file_.session.IsCurrentTerm(response.term())) {
     handles.ConfirmRegistration(file_.fid);
-    if (write_mode_sequence_ == 0) AcceptWriteMode(std::max(response.write_mode(), pb::WRITE_SHARED), request_time);
+    if (write_mode_sequence_ != 0) co_return;
+    // In a contended directory. The mode counts as outdated, so the first write waits for a grant of WRITE_EXCLUSIVE.
+    if (response.write_mode() == pb::WRITE_SOLE) renewal_time_ = request_time = {};
+    AcceptWriteMode(std::max(response.write_mode(), pb::WRITE_SHARED), request_time);
   } else {
     // The file exists whatever this gives. If it fails, the next attach registers the handle.
     std::ignore = co_await Register(caller, /*access_bits=*/0, pb::WRITE_EXCLUSIVE, deadline);

@@ -105,7 +105,15 @@ void LeaseCache::StoreHint(Fid parent, const pb::DirectoryEntry& entry) {
 
 void LeaseCache::EraseName(Fid parent, std::string_view name) { names_.Erase(MakeNameKey(parent, name)); }
 
-void LeaseCache::RemoveRevokedLeases(pb::LeaseGrant& grant) const {
+void LeaseCache::BeginRemoval(Fid fid) {
+  own_removals_.Begin(fid);
+  if (Inode* inode = inodes_.Find(fid)) inode->attributes_expiry = inode->permissions_expiry = {};
+}
+
+void LeaseCache::RemoveRevokedLeases(pb::LeaseGrant& grant, TimePoint send_time) const {
+  for (pb::Lease& lease : *grant.mutable_leases()) {
+    if (own_removals_.MayFollowRead(lease.fid(), send_time)) lease.set_bits(lease.bits() & ~kAttributeLeases);
+  }
   const uint64_t granted_sequence = grant.revocation_sequence();
   if (granted_sequence >= highest_sequence_) return;
   if (granted_sequence < highest_discarded_sequence_) return grant.clear_leases();
@@ -128,17 +136,18 @@ void LeaseCache::Store(const pb::LookupRequest& request, const pb::LookupRespons
     subscriptions_.RecordMiss(parent);
     if (FindLeasedName(parent, request.name()) != nullptr) return;
     Name& name = names_.Update(MakeNameKey(parent, request.name()));
-    name = {.miss_count = name.miss_count + 1};
+    name = {.lookup_count = name.fid == 0 ? name.lookup_count + 1 : 1};
     if (directory == nullptr || (parent_bits & pb::LEASE_LIST) == 0) return;
     if (directory->listing_id == 0) directory->listing_id = ++last_listing_id_;
     name.listing_id = directory->listing_id;
     name.expiry = expiry;
     return;
   }
+  if (response.is_contended()) shared_directories_.Update(parent);
   if ((parent_bits & pb::LEASE_LOOKUP) != 0) {
-    StoreName(parent, response.entry(), expiry);
-  } else {
-    StoreHint(parent, response.entry());
+    ++StoreName(parent, response.entry(), expiry).lookup_count;
+  } else if (FindLeasedName(parent, request.name()) == nullptr) {
+    ++StoreName(parent, response.entry(), TimePoint()).lookup_count;
   }
   if (response.has_attributes()) {
     StoreInode(response.attributes(), GetGrantedBits(response.grant(), response.entry().fid()), expiry);
@@ -169,17 +178,6 @@ void LeaseCache::Store(const pb::ReadDirectoryRequest& request, const pb::ReadDi
   StoreInode(response.directory(), granted_bits[request.fid()], expiry);
 }
 
-void LeaseCache::Store(const pb::PollResponse& response, TimePoint expiry) {
-  for (const pb::PushedEntry& pushed : response.pushed_entries()) {
-    const bool is_name_granted = std::ranges::any_of(response.grant().leases(), [&](const pb::Lease& lease) {
-      return lease.fid() == pushed.parent() && lease.name() == pushed.entry().name();
-    });
-    if (is_name_granted) StoreName(pushed.parent(), pushed.entry(), expiry);
-    if (!pushed.has_attributes()) continue;
-    StoreInode(pushed.attributes(), GetGrantedBits(response.grant(), pushed.entry().fid()), expiry);
-  }
-}
-
 LeaseCache::Inode* LeaseCache::StoreInode(const pb::Attributes& attributes, uint32_t bits, TimePoint expiry) {
   // Attributes are only ever used together with the permissions.
   if ((bits & pb::LEASE_PERM) == 0) return nullptr;
@@ -198,8 +196,10 @@ LeaseCache::Inode* LeaseCache::StoreInode(const pb::Attributes& attributes, uint
   return &inode;
 }
 
-void LeaseCache::StoreName(Fid parent, const pb::DirectoryEntry& entry, TimePoint expiry) {
-  names_.Update(MakeNameKey(parent, entry.name())) = {.fid = entry.fid(), .type = entry.type(), .expiry = expiry};
+LeaseCache::Name& LeaseCache::StoreName(Fid parent, const pb::DirectoryEntry& entry, TimePoint expiry) {
+  Name& name = names_.Update(MakeNameKey(parent, entry.name()));
+  const uint32_t lookup_count = name.fid == entry.fid() ? name.lookup_count : 0;
+  return name = {.fid = entry.fid(), .type = entry.type(), .expiry = expiry, .lookup_count = lookup_count};
 }
 
 void LeaseCache::StoreLayout(const pb::GetInodeResponse& response, TimePoint expiry) {

@@ -10,6 +10,7 @@
 
 #include "client/directory_subscriptions.h"
 #include "client/expiring_map.h"
+#include "client/own_removals.h"
 #include "client/types.h"
 
 namespace firn {
@@ -33,8 +34,8 @@ class LeaseCache {
     Fid fid = 0;  // 0 if the name is absent.
     uint32_t type = 0;
     TimePoint expiry;
-    uint64_t listing_id = 0;  // For an absent name, the LEASE_LIST that covers it.
-    uint32_t miss_count = 0;  // Consecutive lookups that found the name absent.
+    uint64_t listing_id = 0;    // For an absent name, the LEASE_LIST that covers it.
+    uint32_t lookup_count = 0;  // Consecutive lookup requests that have found this FID, or the name absent.
   };
 
   LeaseCache(const ClientOptions& options, Duration lease_duration);
@@ -57,7 +58,11 @@ class LeaseCache {
   void EraseInode(Fid fid) { inodes_.Erase(fid); }
   void EraseLayout(Fid fid) { layouts_.Erase(fid); }
 
-  // Whether another client has lately changed a name of `directory` that this one had cached.
+  // These enclose a request that removes or renames the file `fid`; see OwnRemovals.
+  void BeginRemoval(Fid fid);
+  void EndRemoval(Fid fid, TimePoint end_time) { own_removals_.End(fid, end_time); }
+
+  // Whether `directory` is contended, or another client has lately changed a name in it that this one had cached.
   bool IsChangedByOthers(Fid directory) { return shared_directories_.Find(directory) != nullptr; }
 
   DirectorySubscriptions& GetSubscriptions() { return subscriptions_; }
@@ -66,14 +71,14 @@ class LeaseCache {
   bool IsSessionLeaseEnding() const { return session_expiry_ - kLeaseMargin <= GetNow(); }
   void RenewSessionLease(TimePoint expiry) { session_expiry_ = std::max(session_expiry_, expiry); }
 
-  // Removes the leases from `grant` that a revocation has overtaken.
-  void RemoveRevokedLeases(pb::LeaseGrant& grant) const;
+  // Removes the leases from `grant` that a revocation or an own removal may have overtaken. `send_time` is that of the
+  // request's first attempt.
+  void RemoveRevokedLeases(pb::LeaseGrant& grant, TimePoint send_time) const;
 
   // Each stores what the response's grant covers.
   void Store(const pb::LookupRequest& request, const pb::LookupResponse& response, TimePoint expiry);
   void Store(const pb::GetInodeRequest& request, const pb::GetInodeResponse& response, TimePoint expiry);
   void Store(const pb::ReadDirectoryRequest& request, const pb::ReadDirectoryResponse& response, TimePoint expiry);
-  void Store(const pb::PollResponse& response, TimePoint expiry);
 
   void Revoke(const pb::Revocation& revocation);
   void EvictExpired();
@@ -95,7 +100,7 @@ class LeaseCache {
   };
 
   Inode* StoreInode(const pb::Attributes& attributes, uint32_t bits, TimePoint expiry);
-  void StoreName(Fid parent, const pb::DirectoryEntry& entry, TimePoint expiry);
+  Name& StoreName(Fid parent, const pb::DirectoryEntry& entry, TimePoint expiry);
   void StoreLayout(const pb::GetInodeResponse& response, TimePoint expiry);
 
   ExpiringMap<std::string, Name> names_;
@@ -103,6 +108,7 @@ class LeaseCache {
   ExpiringMap<Fid, Layouts> layouts_;
   DirectorySubscriptions subscriptions_;
   ExpiringMap<Fid, bool> shared_directories_;
+  OwnRemovals own_removals_;
   uint64_t last_listing_id_ = 0;
   TimePoint session_expiry_;
 

@@ -23,13 +23,14 @@ class NamespaceReader {
   Task<Result<pb::DirectoryEntry>> FetchEntry(const Caller& caller, Fid parent, std::string_view name,
                                               TimePoint deadline);
 
-  Task<Result<InodeInfo>> GetInode(Fid fid, uint32_t required_bits, TimePoint deadline);
+  Task<Result<InodeInfo>> GetInode(Fid fid, uint32_t required_bits, TimePoint deadline,
+                                   bool prefers_brief_lease = false);
   Task<Result<std::string>> ReadSymlink(Fid fid, TimePoint deadline);
   Task<Result<std::shared_ptr<const LayoutWindow>>> GetLayout(Fid fid, uint64_t offset, TimePoint deadline);
 
   // Always asks the shard.
   Task<Result<pb::GetInodeResponse>> FetchInode(Fid fid, uint32_t lease_bits, std::optional<uint64_t> layout_offset,
-                                                TimePoint deadline);
+                                                TimePoint deadline, bool prefers_brief_lease = false);
 
   Task<Result<DirectoryPage>> ReadDirectory(const Caller& caller, Fid fid, std::string_view after_name,
                                             Client::Listing listing, uint32_t limit, TimePoint deadline);
@@ -47,6 +48,7 @@ class NamespaceReader {
   struct ResolvedName {
     Fid fid = 0;  // 0 if the name is absent.
     uint32_t type = 0;
+    bool is_contended = false;
     std::optional<pb::Attributes> attributes;  // Set if the lookup request returned them.
   };
 

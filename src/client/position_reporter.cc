@@ -14,8 +14,12 @@ auto GetOrder(const pb::HistoryPosition& position) { return std::pair(position.g
 }  // namespace
 
 void PositionReporter::AddPosition(const pb::HistoryPosition& position) {
-  if (GetOrder(position) <= GetOrder(position_)) return;
-  position_ = position;
+  if (GetOrder(position) > GetOrder(position_)) position_ = position;
+}
+
+void PositionReporter::StartReports() {
+  if (GetOrder(position_) == GetOrder(reported_position_)) return;
+  reported_position_ = position_;
   if (tasks_.GetTaskCount() == 0) tasks_.Spawn(RunReports());
 }
 
@@ -26,6 +30,7 @@ void PositionReporter::ReportSession(uint64_t session_id) {
 Task<> PositionReporter::SendSessionReport(uint64_t session_id) {
   // Most failovers are over by then, and need no report.
   co_await Sleep(kSessionReportInterval);
+  StartReports();
   pb::SessionReport report;
   report.set_session_id(session_id);
   // If the shard still waits for it, the next failed poll repeats it.
@@ -38,8 +43,8 @@ Task<> PositionReporter::RunReports() {
   for (pb::HistoryPosition request;;) {
     const Result<pb::ReportPositionResponse> response =
         co_await router_.Call(shard_, methods::kReportPosition, request, GetNow() + kRequestTimeout,
-                              2 * kLongPollDuration, [&] { request = position_; });
-    if (response.ok() && response->is_settled() && GetOrder(request) == GetOrder(position_)) co_return;
+                              2 * kLongPollDuration, [&] { request = reported_position_; });
+    if (response.ok() && response->is_settled() && GetOrder(request) == GetOrder(reported_position_)) co_return;
     if (!response.ok()) co_await Sleep(kForegroundRetryDelay);
   }
 }

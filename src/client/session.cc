@@ -130,7 +130,7 @@ bool Session::RenewSessionLease(uint64_t session_id, uint64_t term, TimePoint se
 TimePoint Session::AcceptGrant(uint64_t session_id, pb::LeaseGrant& grant, SendTimes send_times) {
   if (!RenewSessionLease(session_id, grant.term(), send_times.latest, grant.session_duration_ms()))
     grant.clear_leases();
-  cache_.RemoveRevokedLeases(grant);
+  cache_.RemoveRevokedLeases(grant, send_times.first);
   // Without a lease on the attributes, the kernel asks for them before each cached read, which can then fail.
   for (pb::Lease& lease : *grant.mutable_leases()) {
     if (HasLostLocks(lease.fid())) lease.set_bits(lease.bits() & ~pb::LEASE_ATTR);
@@ -285,6 +285,7 @@ Task<> Session::Shutdown() {
 
 Task<> Session::Close() {
   if (id_ == 0) co_return;
+  positions_.StartReports();
   pb::CloseSessionRequest request;
   request.set_session_id(std::exchange(id_, 0));
   co_await DropLeases();
@@ -301,6 +302,7 @@ Task<> Session::DropLeases() {
 }
 
 Task<> Session::Attach() {
+  positions_.StartReports();
   co_await DropLeases();
   if (id_ == 0) co_return;
   term_ = announced_term_;
@@ -377,9 +379,6 @@ Task<> Session::Poll(pb::PollRequest request) {
       generation_ = std::max(generation_, response->generation());
       if (!is_current()) break;
       for (const pb::Revocation& revocation : response->revocations()) revocations_.Spawn(Revoke(revocation, 0s));
-      if (response->has_grant()) {
-        cache_.Store(*response, AcceptGrant(id_, *response->mutable_grant(), {send_time, send_time}));
-      }
       for (const Fid fid : response->queried_handles()) {
         handles_.Query(fid);
         if (context_.report_query) context_.report_query(fid);

@@ -1,8 +1,27 @@
 #include "client/session_pool.h"
 
+#include <sys/stat.h>
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/container/inlined_vector.h>
+
 #include "common/mutation_routing.h"
+#include "common/transient_errors.h"
 
 namespace firn {
+namespace {
+
+// The inodes other than directories that lose a name in `mutation`.
+absl::InlinedVector<Fid, 2> ListRemovedFiles(const pb::Mutation& mutation) {
+  absl::InlinedVector<Fid, 2> fids;
+  for (const pb::DirectoryEntry* entry :
+       {&mutation.remove().entry(), &mutation.rename().source(), &mutation.rename().target()}) {
+    if (entry->fid() != 0 && !S_ISDIR(entry->type())) fids.push_back(entry->fid());
+  }
+  return fids;
+}
+
+}  // namespace
 
 void SessionPool::PrepareCredentials(const Caller& caller, Fid fid, uint32_t access_bits) {
   if (caller.HasLoadedGroups()) return;
@@ -34,13 +53,22 @@ Task<Result<pb::MutateResponse>> SessionPool::Mutate(const Caller& caller, pb::M
       locked != context_.lock_session_ids.end()) {
     mutation.set_lock_session_id(locked->second);
   }
+  const auto removed_fids = ListRemovedFiles(mutation);
+  for (const Fid fid : removed_fids) GetCache(fid).BeginRemoval(fid);
+  bool is_outcome_known = false;
+  const absl::Cleanup end_removals = [&] {
+    const TimePoint end_time = is_outcome_known ? GetNow() : std::max(GetNow(), deadline);
+    for (const Fid fid : removed_fids) GetCache(fid).EndRemoval(fid, end_time);
+  };
   pb::MutateRequest request;
   *request.mutable_mutation() = std::move(mutation);
   while (true) {
     *request.mutable_caller() = caller.GetLoadedCredentials();
     RecordAddedNames(request.mutation());  // No subscription can start between this and the choice of the request id.
     Result<pb::MutateResponse> response = co_await session.Mutate(request, caller.kernel_call_id, deadline);
-    if (!LoadGroupsIfDenied(caller, response.code())) co_return response;
+    if (LoadGroupsIfDenied(caller, response.code())) continue;
+    is_outcome_known = !IsTransient(response.code());
+    co_return response;
   }
 }
 

@@ -57,8 +57,6 @@ struct ClientOptions {
   bool colocate_directories = false;
   // Lookups of absent names in one directory and second, after which the client subscribes to it.
   uint32_t misses_before_subscription = 8;
-  // Keeps a subscription while up to 5 names of other clients are announced for each saved lookup, instead of one in 4.
-  bool subscribe_to_shared_directories = true;
   // The first request to a shard opens the sessions and connections that the next calls are likely to need, all at
   // once. That saves a tree walk about 10 ms. Off, because each session costs a log entry and a poll a second. Turn it
   // on for a client that uses the whole tree, as a mount does; see journal/ordinary-programs.md.

@@ -22,6 +22,9 @@ inline constexpr Duration kMinSessionTimeout = std::chrono::seconds(30);
 // See CommitWrite.is_delayed_part. Together with the part's own timeout, it is below kMinSessionTimeout.
 inline constexpr Duration kExactHistoryDuration = std::chrono::seconds(5);
 
+// Covers the rest of one system call; see LookupResponse.is_contended. It is below kLeaseMargin, so no kernel gets it.
+inline constexpr Duration kBriefLeaseDuration = std::chrono::milliseconds(20);
+
 // The leases on a path that a client keeps using last this many lease durations. They rarely have to be revoked, and
 // the session lease bounds the wait if they are.
 inline constexpr int kPathLeaseFactor = 4;

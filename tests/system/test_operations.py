@@ -156,7 +156,7 @@ def test_mount_helper_mounts_read_only(shared_cluster, tmp_path):
 @requires_root
 def test_mount_helper_turns_restores_off_for_its_mount_only(shared_cluster, tmp_path):
     content = shared_cluster.create_released_file("released", 100_000)
-    with run_mount_helper(shared_cluster, tmp_path, "no_restore_on_read,no_subscribe_to_shared_directories") as result:
+    with run_mount_helper(shared_cluster, tmp_path, "no_restore_on_read,colocate_directories") as result:
         assert (result.returncode, result.stderr) == (0, "")
         with raises_errno(errno.ENOMEDIUM):
             (tmp_path / "mount point/released").read_bytes()

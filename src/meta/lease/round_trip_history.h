@@ -18,6 +18,8 @@ class RoundTripHistory {
     peak_expiry_ = GetNow() + kPeakLifetime;
   }
 
+  // Zero without a sample.
+  Duration GetMinTime() const { return min_time_ == Duration::max() ? Duration() : min_time_; }
   // The highest time that two consecutive samples have reached. A single one may be that of a pause.
   Duration GetPeakTime() const { return GetNow() < peak_expiry_ ? peak_time_ : sustained_time_; }
   // The part of GetPeakTime that is due to queues and not to distance.

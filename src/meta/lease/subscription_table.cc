@@ -40,7 +40,7 @@ void SubscriptionTable::Cancel(Fid directory, uint64_t session_id, uint64_t id) 
   if (existing != subscribers.end() && existing->id <= id) subscribers.erase(existing);
 }
 
-std::span<SubscriptionTable::Subscriber> SubscriptionTable::FindSubscribers(Fid directory, TimePoint now) {
+std::span<const SubscriptionTable::Subscriber> SubscriptionTable::FindSubscribers(Fid directory, TimePoint now) {
   const auto position = directories_.find(directory);
   if (position == directories_.end()) return {};
   RemoveExpiredSubscribers(position->second, now);

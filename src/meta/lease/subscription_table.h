@@ -17,13 +17,10 @@ class SubscriptionTable {
     uint64_t session_id = 0;
     uint64_t id = 0;  // The client itself records the names that its requests with higher ids add.
     TimePoint expiry;
-    bool is_shared = false;  // It has been told of a name, so it also gets the new entries.
   };
 
   // Bounds the announcements of one change.
   static constexpr size_t kMaxSubscriberCount = 8;
-
-  bool IsEmpty() const { return directories_.empty(); }
 
   // False at a cap, and for a while after RecordTooLarge.
   bool CanAdd(Fid directory, uint64_t session_id, TimePoint now);
@@ -34,7 +31,7 @@ class SubscriptionTable {
   void Cancel(Fid directory, uint64_t session_id, uint64_t id);
 
   // The result is valid until the table next changes.
-  std::span<Subscriber> FindSubscribers(Fid directory, TimePoint now);
+  std::span<const Subscriber> FindSubscribers(Fid directory, TimePoint now);
 
   void RemoveExpired(TimePoint now);
 

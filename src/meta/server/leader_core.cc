@@ -170,7 +170,8 @@ Task<> LeaderCore::WaitUntilAnyIntentExists() {
   while (GetIntents().GetIntents().empty()) co_await intent_added_.Wait();
 }
 
-void LeaderCore::RevokeEarly(const Steps& steps, const SessionTable::Requester& requester) {
+void LeaderCore::RevokeEarly(const Steps& steps, SessionTable::Requester requester) {
+  requester.steps = &steps;
   std::vector<pb::Lease> leases;
   for (const pb::Step& step : steps) {
     if (GetStepShard(step) != GetShardId()) continue;
@@ -192,18 +193,6 @@ void LeaderCore::ForEachIncomingName(Fid directory, FunctionRef<void(std::string
   std::vector<pb::Lease> intended_names;
   for (const auto& [index, intent] : GetIntents().GetIntents()) AppendAddedNames(intent.steps(), intended_names);
   visit_names(intended_names);
-}
-
-void LeaderCore::QueuePushes(const pb::Command& command, std::span<const pb::Lease> changed) {
-  if (command.has_prepare() || sessions_.GetSubscriptions().IsEmpty()) return;
-  for (const pb::Lease& lease : changed) {
-    const auto is_removal = [&lease](const pb::Step& step) {
-      return step.remove_entry().entry().name() == lease.name();
-    };
-    if (lease.bits() == pb::LEASE_LOOKUP && std::ranges::none_of(command.mutate().steps(), is_removal)) {
-      sessions_.QueuePush(lease);
-    }
-  }
 }
 
 SessionTable::Requester LeaderCore::GetRequester(const pb::Command& command) const {
@@ -233,6 +222,8 @@ void LeaderCore::HandleApplied(uint64_t index, const pb::Command& command, Shard
   SessionTable::Requester requester = GetRequester(command);
   requester.attributes = &outcome.result.mutate().attributes();
   requester.mutation = &command.mutate().mutation();
+  requester.steps = command.has_prepare() ? &command.prepare().steps() : &command.mutate().steps();
+  requester.ends_intent = command.has_finish_intent();
   std::shared_ptr<PendingChange> change = sessions_.Revoke(outcome.effects.changed_leases, read, requester);
   if (const Fid fid = outcome.result.mutate().attributes().fid(); GetShard(fid) == GetShardId()) {
     readers_.RecordReader(fid, requester.session_id);
@@ -242,7 +233,10 @@ void LeaderCore::HandleApplied(uint64_t index, const pb::Command& command, Shard
       fid != 0 && readers_.MayHaveOtherReader(fid, requester.session_id)) {
     owner_reports = sessions_.ReportOwnerChange(fid, requester);
   }
-  QueuePushes(command, outcome.effects.changed_leases);
+  for (const pb::Step& step : *requester.steps) {
+    if (step.has_remove_entry())
+      sessions_.GetRemovalRates().RecordRemoval(step.remove_entry().parent(), requester.origin.client_id(), GetNow());
+  }
   late_proposals_.Remove(index);
   if (auto proposal = proposals_.extract(index)) {
     proposal.mapped().applied.Set({index, std::move(outcome.result), std::move(change), std::move(owner_reports)});

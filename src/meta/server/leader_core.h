@@ -93,7 +93,7 @@ class LeaderCore final : public LeaderContext {
 
   // A file is usually looked up, and so leased, just before it is renamed or removed. Revoking those leases while the
   // entry replicates hides that round trip. The entry then waits for this revocation like for any earlier change.
-  void RevokeEarly(const Steps& steps, const SessionTable::Requester& requester);
+  void RevokeEarly(const Steps& steps, SessionTable::Requester requester);
 
   // Visits the names that log entries in flight and intents may add to `directory`.
   void ForEachIncomingName(Fid directory, FunctionRef<void(std::string_view)> visitor) const;
@@ -108,7 +108,6 @@ class LeaderCore final : public LeaderContext {
   };
 
   Task<> LogGracePeriod();
-  void QueuePushes(const pb::Command& command, std::span<const pb::Lease> changed);
   Task<> ExpireSessions();
   Task<> UpdateSessions(pb::SessionUpdates updates);
   Task<> CloseSession(uint64_t session_id);

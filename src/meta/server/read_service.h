@@ -20,9 +20,6 @@ class ReadService {
   Task<Result<pb::ReadDirectoryResponse>> ReadDirectory(const CallContext& context,
                                                         const pb::ReadDirectoryRequest& request);
 
-  // Adds the session's queued pushes to `response`, with leases.
-  void PushEntries(uint64_t session_id, pb::PollResponse& response);
-
  private:
   // What a response depends on, and what may be granted with it.
   struct ReadSet {
@@ -63,8 +60,6 @@ class ReadService {
   Status BuildListing(const pb::ReadDirectoryRequest& request, ReadSet& read_set,
                       pb::ReadDirectoryResponse& response) const;
 
-  void LimitLeasesIfCrowded(const pb::LookupRequest& request, const pb::Attributes& parent,
-                            const pb::DirectoryEntry& entry, ReadSet& read_set) const;
   void GrantSubscription(const pb::LookupRequest& request, ReadSet& read_set, pb::LookupResponse& response);
   // Returns false if there are too many.
   bool ListNameHashes(Fid directory, pb::LookupResponse& response) const;

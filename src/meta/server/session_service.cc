@@ -44,8 +44,6 @@ Task<Result<pb::PollResponse>> SessionService::Poll(const CallContext& /*context
   }
   Result<pb::PollResponse> response = co_await core_.GetSessions().Poll(request);
   FIRN_CO_RETURN_IF_ERROR(response);
-  // A subscriber's poll ends at the next announcement anyway, so pushes need no message of their own.
-  if (!response->revocations().empty()) reads_.PushEntries(request.session().session_id(), *response);
   *response->mutable_leader_time() = core_.GetLeaderTime();
   response->set_generation(GetEntryGeneration(core_.GetAppliedIndex()));
   co_return response;

@@ -1,13 +1,13 @@
 #pragma once
 
-#include "meta/server/read_service.h"
+#include "meta/server/leader_core.h"
 
 namespace firn::meta {
 
 // Opens and closes sessions, and serves their long polls.
 class SessionService {
  public:
-  SessionService(LeaderCore& core, ReadService& reads) : core_(core), reads_(reads) {}
+  explicit SessionService(LeaderCore& core) : core_(core) {}
 
   Task<Result<pb::OpenSessionResponse>> Open(const CallContext& context, const pb::OpenSessionRequest& request);
   Task<Result<pb::Empty>> Close(const CallContext& context, const pb::CloseSessionRequest& request);
@@ -16,7 +16,6 @@ class SessionService {
 
  private:
   LeaderCore& core_;
-  ReadService& reads_;
 };
 
 }  // namespace firn::meta

@@ -39,7 +39,7 @@ struct Leader {
   ReleaseService releases{core, *coordinator};
   TieringService tiering{core, *coordinator, releases};
   ReadService reads{core, tiering};
-  SessionService sessions{core, reads};
+  SessionService sessions{core};
   LockService locks{core};
   MutationService mutations{core, transactions, releases, tiering};
   PolicyTimeCorrector time_corrector{core};

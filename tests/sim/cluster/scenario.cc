@@ -112,7 +112,6 @@ Scenario DrawScenario(Random& random) {
   scenario.client_options.cache_capacity = random.ChooseOneOf({4, 32768, 32768});
   scenario.client_options.idle_session_timeout = random.ChooseOneOf<Duration>({2s, 60s, 60s});
   scenario.client_options.misses_before_subscription = random.ChooseOneOf({1, 1, 8});
-  scenario.client_options.subscribe_to_shared_directories = random.Draw(0.7);
   scenario.has_kernel_cache = random.Draw(0.5);
   scenario.has_clock_skew = random.Draw(0.7);
   scenario.preemption_probability = random.ChooseOneOf({0.0, 0.05, 0.3});

@@ -16,14 +16,13 @@ class DirectorySubscriptionsTest : public ClientTest {
   }
 
   // Both clients create names in turn, each after a lookup, as a kernel does. Returns first_'s lookup requests.
-  int CreateInTurns(int round_count, int other_names_per_round = 1) {
+  int CreateInTurns(int round_count) {
     first_.request_counts.clear();
     for (int round = 0; round < round_count; ++round) {
-      for (int index = 0; index <= other_names_per_round; ++index) {
-        Host& host = index == 0 ? first_ : second_;
+      for (Host* host : {&first_, &second_}) {
         const std::string name = std::to_string(++name_count_);
-        EXPECT_EQ(Run(host, host->Lookup(root_, directory_, name)).code(), pb::NOT_FOUND);
-        AddName(host, name);
+        EXPECT_EQ(Run(*host, host->client->Lookup(root_, directory_, name)).code(), pb::NOT_FOUND);
+        AddName(*host, name);
       }
     }
     return first_.request_counts[methods::kLookup.id];
@@ -80,18 +79,9 @@ TEST_F(DirectorySubscriptionsTest, LargeDirectoryIsRefused) {
   EXPECT_EQ(LookUp("999"), pb::OK);
 }
 
-TEST_F(DirectorySubscriptionsTest, SharedDirectoryNeedsNoRequestForAbsentOrNewNames) {
-  EXPECT_LT(CreateInTurns(100), 3);
-  first_.request_counts.clear();
-  for (int index = 1; index < name_count_ - 2; ++index) EXPECT_EQ(LookUp(std::to_string(index)), pb::OK);
-  EXPECT_LT(first_.request_counts[methods::kLookup.id], 3);
-  EXPECT_OK(Run(second_, second_->Unlink(root_, directory_, "100")));
-  EXPECT_EQ(LookUp("100"), pb::NOT_FOUND);
-}
-
-TEST_F(DirectorySubscriptionsTest, SubscriptionEndsIfOthersAddFarMoreNames) {
-  CreateInTurns(10, /*other_names_per_round=*/30);
-  EXPECT_EQ(CreateInTurns(5, /*other_names_per_round=*/30), 5);
+TEST_F(DirectorySubscriptionsTest, SubscriptionEndsIfOthersAddNamesToo) {
+  CreateInTurns(20);
+  EXPECT_EQ(CreateInTurns(50), 50);
   EXPECT_LT(first_.request_counts[methods::kPoll.id], 5);
 }
 

@@ -115,12 +115,13 @@ TEST_F(SessionTest, FileInACrowdedDirectoryIsLeasedBrieflyUntilItIsReused) {
   const Fid fid = CreateFile(second_, "new");
   EXPECT_LT(Run(first_, first_->LookupForTraversal(root_, kRootFid, "new"))->attributes_expiry, GetNow());
   EXPECT_EQ(CountRequests(first_, first_->GetAttributes(root_, fid)), 0);
-  world_.RunFor(30ms);
+  world_.RunFor(2 * kBriefLeaseDuration);
   const uint64_t revocation_count = GetShardStatus(kFirstShard).revocations_sent();
   EXPECT_OK(Run(second_, second_->Link(root_, fid, kRootFid, "link")));
   EXPECT_LE(GetShardStatus(kFirstShard).revocations_sent(), revocation_count + 1);  // That of second_ itself.
-  EXPECT_EQ(Run(first_, first_->Lookup(root_, kRootFid, "new"))->attributes.link_count(), 2);
-  world_.RunFor(30ms);
+  for (int round = 0; round < 3; ++round)
+    EXPECT_EQ(Run(first_, first_->Lookup(root_, kRootFid, "new"))->attributes.link_count(), 2);
+  world_.RunFor(2 * kBriefLeaseDuration);
   EXPECT_EQ(CountRequests(first_, first_->Lookup(root_, kRootFid, "new")), 0);
 }
 
