@@ -99,7 +99,8 @@ Task<> LookupHandler::LookupForRefresher(Request& request, EntryKey key, Node no
 Task<Result<InodeInfo>> LookupHandler::LookupAndPin(Request& request, Fid parent, std::string_view name) {
   const Caller& caller = request.GetCaller();
   const TimePoint deadline = GetNow() + caller.timeout;
-  request.GetCall().SetFinalRequestExpected((co_await ReadSystemCall(request.GetThread())).EndsWithInodeRequest());
+  const SystemCall call = co_await ReadSystemCall(request.GetThread());
+  request.GetCall().SetFinalRequestExpected(call.EndsWithInodeRequest() || call.ReadsAttributes());
   do {
     Result<InodeInfo> inode = co_await client_.LookupForTraversal(caller, parent, name);
     if (inode.ok() && !S_ISREG(inode->attributes.mode()) && request.GetCall().MayBeInXattrRetry()) {

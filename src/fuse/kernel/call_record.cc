@@ -41,15 +41,13 @@ void CallRecord::BeginRetry(Change change) {
   retried_change_ = std::move(change);
 }
 
-void CallRecord::IdentifyRetriedName(const EntryKey& key, bool is_absent) {
+void CallRecord::IdentifyRetriedName(const EntryKey& key) {
   Change* retry = HasUnidentifiedRetry(key) ? FindRetry(key.second) : nullptr;
   if (retry == nullptr) return;
   if (retry->source == GetLookupBefore(key).key) {
     retry->removed = key;
-  } else if (is_absent) {
-    retried_change_.reset();
   } else {
-    retry->source = key;
+    retry->source = key;  // Also if it is absent, because the kernel may look it up a second time.
   }
 }
 

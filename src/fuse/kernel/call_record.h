@@ -93,7 +93,7 @@ class CallRecord : public std::enable_shared_from_this<CallRecord> {
     return retried_change_ && retried_change_->removed.first == 0 && retried_change_->removed.second == key.second;
   }
   // Finds those directories: after its path walks, the retry looks up the source and then the target.
-  void IdentifyRetriedName(const EntryKey& key, bool is_absent);
+  void IdentifyRetriedName(const EntryKey& key);
   // The change that the thread may be retrying, if `name` is one of its names. The kernel may have found other parents.
   Change* FindRetry(std::string_view name);
   bool IsRetryOfRemoval(const EntryKey& key) const { return retried_change_ && retried_change_->removed == key; }

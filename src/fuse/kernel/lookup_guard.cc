@@ -39,8 +39,7 @@ Task<LookupGuard::Reply> LookupGuard::ChooseReply(CallRecord& call, EntryKey key
   if (std::exchange(call.stale_lookup, {}) == key) co_return Reply::kStale;
   if (call.HasUnidentifiedRetry(key)) {
     const std::optional<RenamedNames> names = co_await ReadRenamedNames(call.GetThread());
-    const bool is_absent = attributes == nullptr;
-    if (is_absent || !names || !names->is_in_path_walk) call.IdentifyRetriedName(key, is_absent);
+    if (attributes == nullptr || !names || !names->is_in_path_walk) call.IdentifyRetriedName(key);
   }
   const RenameLoopGuard::Action action = co_await loops_.ChooseAction(call, key);
   if (action == RenameLoopGuard::Action::kRetry) co_return Reply::kStale;

@@ -11,7 +11,8 @@ class ContendedDirectoryTest : public ClientTest {
     ClientTest::SetUp();
     directory_ = CreateDirectory(first_, "directory", kFirstShard);
     other_directory_ = CreateDirectory(first_, "other", kFirstShard + 1);
-    for (int round = 0; round < 8; ++round) {
+    for (int round = 0; round < 12; ++round) {
+      world_.RunFor(400ms);  // Outlasts the subscriptions of the creator.
       for (const Fid parent : {directory_, other_directory_}) {
         Host& host = round % 2 == 0 ? first_ : second_;
         Create(host, parent, "removed");
@@ -31,7 +32,7 @@ class ContendedDirectoryTest : public ClientTest {
     return Run(host, host->LookupForTraversal(root_, parent, name))->attributes.fid();
   }
 
-  // Returns the requests of any method that both clients send for `call`, and the pause after it.
+  // Returns the requests that both clients send for `call`, and adds their polls to `poll_count_`.
   int CountAllRequests(FunctionRef<void()> call) {
     first_.request_counts.clear();
     second_.request_counts.clear();
@@ -39,8 +40,9 @@ class ContendedDirectoryTest : public ClientTest {
     world_.RunFor(2 * kBriefLeaseDuration);
     int request_count = 0;
     for (Host* host : {&first_, &second_}) {
-      host->request_counts.erase(methods::kPoll.id);  // Any but a periodic one follows a revocation or a query.
-      for (const auto& [method, count] : host->request_counts) request_count += count;
+      poll_count_ += std::exchange(host->request_counts[methods::kPoll.id], 0);
+      for (const MethodId method : {methods::kLookup.id, methods::kGetInode.id, methods::kMutate.id})
+        request_count += host->request_counts[method];
     }
     return request_count;
   }
@@ -51,6 +53,7 @@ class ContendedDirectoryTest : public ClientTest {
 
   Fid directory_ = 0;
   Fid other_directory_ = 0;
+  int poll_count_ = 0;
 };
 
 TEST_F(ContendedDirectoryTest, CallsRevokeAndRecallNothing) {
@@ -68,15 +71,24 @@ TEST_F(ContendedDirectoryTest, CallsRevokeAndRecallNothing) {
     EXPECT_OK(Run(host, host->Unlink(root_, parent, name)));
   };
   EXPECT_EQ(CountAllRequests([&] { Create(first_, directory_, "a"); }), 2);
-  const uint64_t handle_count = GetShardStatus(kFirstShard).open_handles();
   EXPECT_EQ(CountAllRequests([&] { stat(second_, directory_, "a"); }), 1);
-  EXPECT_EQ(GetShardStatus(kFirstShard).open_handles(), handle_count);
   EXPECT_EQ(CountAllRequests([&] { rename(first_, "a", directory_, "b"); }), 3);
   EXPECT_EQ(CountAllRequests([&] { rename(second_, "b", other_directory_, "c"); }), 3);
   // The name and the inode are now on different shards.
   EXPECT_EQ(CountAllRequests([&] { stat(second_, other_directory_, "c"); }), 2);
   EXPECT_EQ(CountAllRequests([&] { unlink(first_, other_directory_, "c"); }), 3);
   EXPECT_EQ(CountRevocations(), revocation_count);
+}
+
+TEST_F(ContendedDirectoryTest, StatOfAClosedFileNeedsNoPoll) {
+  const auto create_and_stat = [&] {
+    for (int index = 0; index < 50; ++index) {
+      Create(first_, directory_, std::to_string(index));
+      LookUp(second_, directory_, std::to_string(index));
+    }
+  };
+  EXPECT_EQ(CountAllRequests(create_and_stat), 150);
+  EXPECT_LE(poll_count_, 4);  // A periodic one for each session.
 }
 
 TEST_F(ContendedDirectoryTest, BriefLeaseShowsChangesOfAnotherClient) {

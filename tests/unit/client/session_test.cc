@@ -69,7 +69,7 @@ TEST_F(SessionTest, GrantThatARevocationOvertookIsIgnored) {
     grant.set_revocation_sequence(granted_sequence);
     *grant.add_leases() = revocation.lease();
     grant.add_leases()->set_fid(kRootFid + 1);
-    cache.RemoveRevokedLeases(grant);
+    cache.RemoveRevokedLeases(grant, GetNow());
     EXPECT_EQ(grant.leases_size(), expected_count);
   }
 }
