@@ -110,8 +110,15 @@ void Core::HandleDurableRecords(size_t record_count, TimePoint now) {
   }
 }
 
+bool Core::IsWaitingForDisk() const {
+  if (pending_records_.empty()) return false;
+  if (IsLeader()) return IsOwnDiskNeeded();
+  return !is_current_ || !IsTermDurable() || std::min(written_index_, session_.matched_index) > session_.reported_index;
+}
+
 std::vector<OutgoingMessage> Core::TakeMessages(TimePoint now) {
   if (IsLeader()) {
+    next_batch_time_ = kNoDeadline;
     for (auto& [node, peer] : peers_) SendAppendRequests(node, peer, now);
     AdvanceTransfer(now);
   } else if (leader_ != 0) {
@@ -154,13 +161,13 @@ std::string Core::GetWaitReason(TimePoint now) const {
   return leader_ != 0 ? "" : DescribeElection(now);
 }
 
-pb::RaftMessage& Core::AddMessage(NodeId destination) {
-  pb::RaftMessage& message = messages_.emplace_back(destination).message;
-  message.set_group(options_.group);
-  message.set_term(term_);
-  message.set_incarnation(options_.incarnation);
-  message.set_is_current(is_current_);
-  return message;
+OutgoingMessage Core::MakeMessage(NodeId destination) const {
+  OutgoingMessage outgoing{destination};
+  outgoing.message.set_group(options_.group);
+  outgoing.message.set_term(term_);
+  outgoing.message.set_incarnation(options_.incarnation);
+  outgoing.message.set_is_current(is_current_);
+  return outgoing;
 }
 
 void Core::AdvanceTerm(uint64_t term, TimePoint now) {

@@ -37,6 +37,8 @@ struct CoreOptions {
   NodeId node = 0;
   uint64_t incarnation = 0;  // Random and not 0. Also seeds the election timeouts.
   uint64_t retained_bytes = 16 * kMiB;
+  // The voters that a commit does not need get entries at most this often.
+  Duration batch_interval = 0s;
 };
 
 // What the store holds.
@@ -44,11 +46,6 @@ struct AppliedState {
   LogPosition position;
   pb::Membership membership;
   bool needs_checkpoint = false;  // An installation was interrupted.
-};
-
-struct OutgoingMessage {
-  NodeId destination;
-  pb::RaftMessage message;
 };
 
 // One replica's Raft protocol as a state machine without I/O. After any input, the driver takes the outputs.
@@ -82,8 +79,15 @@ class Core {
 
   // Outputs.
   std::optional<pb::WalRecord> TakeRecord(TimePoint now);
+  // Optional, after TakeRecord: a message that must be sent once that record is on disk, and no earlier. Without this
+  // call, TakeMessages returns it after HandleDurableRecords.
+  std::optional<OutgoingMessage> TakeAcknowledgement();
   std::vector<OutgoingMessage> TakeMessages(TimePoint now);
-  TimePoint GetTimerDeadline() const { return IsLeader() ? next_tick_ : std::min(next_tick_, election_deadline_); }
+  // If false, HandleDurableRecords would cause no output, and can wait until the next other input.
+  bool IsWaitingForDisk() const;
+  TimePoint GetTimerDeadline() const {
+    return std::min(next_tick_, IsLeader() ? next_batch_time_ : election_deadline_);
+  }
   // The entries up to here may be applied.
   uint64_t GetApplicableIndex() const { return is_installing_ ? 0 : commit_index_; }
 
@@ -161,6 +165,8 @@ class Core {
     uint64_t matched_index = 0;
     uint64_t durable_index = 0;
     bool needs_heartbeat = true;
+    bool is_batched = false;  // Enough other voters are faster.
+    TimePoint batch_time = TimePoint::min();
 
     TimePoint acknowledged_time = TimePoint::min();  // The latest send time that it has answered while current.
     TimePoint contact_time;
@@ -186,7 +192,8 @@ class Core {
   };
 
   // core.cc
-  pb::RaftMessage& AddMessage(NodeId destination);
+  OutgoingMessage MakeMessage(NodeId destination) const;
+  pb::RaftMessage& AddMessage(NodeId destination) { return messages_.emplace_back(MakeMessage(destination)).message; }
   void AdvanceTerm(uint64_t term, TimePoint now);
   void BecomeFollower(TimePoint now);
   void AppendEntry(pb::LogEntry entry);
@@ -226,6 +233,7 @@ class Core {
   bool AppendLeaderEntries(pb::AppendRequest& request);
   void RejectAppend(const pb::AppendRequest& request, bool needs_checkpoint);
   void SendAppendResponse();
+  void ReportDurableIndex(uint64_t durable_index, pb::RaftMessage& message);
 
   // leader.cc
   void BecomeLeader(TimePoint now);
@@ -234,6 +242,7 @@ class Core {
   bool CountsAsLive(const Peer& peer, TimePoint now) const;
   void ConfirmPeers();
   void AdvanceCommitIndex();
+  bool IsOwnDiskNeeded() const;
   void AdvanceTransfer(TimePoint now);
   NodeId ChooseTransferTarget(TimePoint now) const;
   Status CheckAcceptsProposal() const;
@@ -247,6 +256,7 @@ class Core {
 
   // replication.cc
   TimePoint MakeSendTime(TimePoint now);
+  void SelectBatchedPeers();
   void SendAppendRequests(NodeId node, Peer& peer, TimePoint now);
   pb::AppendRequest& AddAppendRequest(NodeId node, const Peer& peer, TimePoint now);
   void ReceiveAppendResponse(NodeId sender, const pb::RaftMessage& message, TimePoint now);
@@ -305,6 +315,7 @@ class Core {
   uint64_t term_start_index_ = 0;
   uint64_t predecessor_term_ = 0;  // See Replica::GetPredecessorTerm.
   TimePoint last_send_time_ = TimePoint::min();
+  TimePoint next_batch_time_ = kNoDeadline;
   TimePoint lease_end_ = TimePoint::min();
   TimePoint start_up_end_ = TimePoint::min();  // Until then, leadership moves to the preferred voter.
   NodeId transfer_target_ = 0;

@@ -84,8 +84,22 @@ void Core::SendAppendResponse() {
     session_.needs_response = true;
   }
   if (!std::exchange(session_.needs_response, false) && durable_index <= session_.reported_index) return;
-  session_.reported_index = durable_index;
-  pb::AppendResponse& response = *AddMessage(leader_).mutable_append_response();
+  ReportDurableIndex(durable_index, AddMessage(leader_));
+}
+
+// The term may have changed by the time that the message leaves. To the leader that is a delay in the network: this
+// replica had the entries before any later vote, which in turn counts only after this record.
+std::optional<OutgoingMessage> Core::TakeAcknowledgement() {
+  const uint64_t index = std::min(written_index_, session_.matched_index);
+  if (IsLeader() || leader_ == 0 || !is_current_ || index <= session_.reported_index) return std::nullopt;
+  OutgoingMessage outgoing = MakeMessage(leader_);
+  ReportDurableIndex(index, outgoing.message);
+  return outgoing;
+}
+
+void Core::ReportDurableIndex(uint64_t durable_index, pb::RaftMessage& message) {
+  session_.reported_index = std::max(session_.reported_index, durable_index);
+  pb::AppendResponse& response = *message.mutable_append_response();
   response.set_send_time(session_.send_time);
   response.set_matched_index(session_.matched_index);
   response.set_durable_index(durable_index);

@@ -107,6 +107,10 @@ void Core::AdvanceCommitIndex() {
   lease_end_ = std::min(quorum_time, TimePoint::max() - kReadLeaseDuration) + kReadLeaseDuration;
 }
 
+bool Core::IsOwnDiskNeeded() const {
+  return GetQuorumValue(written_index_, uint64_t{0}, &Peer::durable_index) > commit_index_;
+}
+
 bool Core::HasReadLease(TimePoint now) const {
   return IsLeader() && commit_index_ >= term_start_index_ && now < lease_end_;
 }

@@ -58,4 +58,9 @@ struct DurableState {
   Log log;
 };
 
+struct OutgoingMessage {
+  NodeId destination;
+  pb::RaftMessage message;
+};
+
 }  // namespace firn::raft

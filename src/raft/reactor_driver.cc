@@ -6,15 +6,14 @@
 #include "raft/replica_driver.h"
 
 namespace firn::raft {
-namespace {
-
-constexpr uint64_t kMaxBatchBytes = 1 * kMiB;
-
-}  // namespace
 
 ReactorDriver::ReactorDriver(Environment& environment, WriteAheadLog& wal,
                              const std::vector<std::unique_ptr<ReactorDriver>>& reactors, size_t index)
-    : reactor_(environment.reactors[index]), wal_(wal), reactors_(reactors), index_(index) {}
+    : reactor_(environment.reactors[index]),
+      wal_(wal),
+      reactors_(reactors),
+      index_(index),
+      outbox_(*reactor_.network, environment.reactors.size()) {}
 
 void ReactorDriver::AddReplica(GroupId group, ReplicaDriver& replica) {
   FIRN_CHECK(&EventLoop::GetCurrent() == reactor_.loop, "group {} belongs to reactor {}", group, index_);
@@ -72,25 +71,9 @@ void ReactorDriver::Flush() {
     }
   };
   call_replicas(&ReplicaDriver::QueueOutput);
+  outbox_.SendBatches();
   wal_.StartWriting();
-  for (auto& [destination, outbox] : outboxes_) SendBatch(destination, outbox);
   call_replicas(&ReplicaDriver::ApplyCommittedEntries);
-}
-
-void ReactorDriver::QueueMessage(OutgoingMessage outgoing) {
-  Outbox& outbox = outboxes_[outgoing.destination];
-  for (const pb::LogEntry& entry : outgoing.message.append_request().entries()) {
-    outbox.byte_count += entry.command().size();
-  }
-  *outbox.batch.add_messages() = std::move(outgoing.message);
-  if (outbox.byte_count >= kMaxBatchBytes) SendBatch(outgoing.destination, outbox);
-}
-
-void ReactorDriver::SendBatch(NodeId destination, Outbox& outbox) {
-  if (outbox.batch.messages().empty()) return;
-  GetNetwork().Send({destination, static_cast<uint32_t>(index_)}, methods::kDeliverRaftMessages.id, outbox.batch);
-  outbox.batch.Clear();
-  outbox.byte_count = 0;
 }
 
 void ReactorDriver::DeliverMessage(NodeId sender, pb::RaftMessage& message) {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "raft/core.h"
+#include "raft/outbox.h"
 #include "raft/wal.h"
 #include "rpc/server.h"
 
@@ -31,21 +32,15 @@ class ReactorDriver {
   void ScheduleFlush(GroupId group);
   // Calls HandleTimer of every replica at `deadline` or earlier.
   void ScheduleTimer(TimePoint deadline);
-  void QueueMessage(OutgoingMessage outgoing);
+  void QueueMessage(OutgoingMessage outgoing) { outbox_.AddMessage(std::move(outgoing)); }
   Network& GetNetwork() { return *reactor_.network; }
 
   // Runs `callback` on this reactor, unless the driver has been destroyed. Any reactor may call.
   void Post(Function<void()> callback);
 
  private:
-  struct Outbox {
-    pb::RaftMessageBatch batch;
-    uint64_t byte_count = 0;
-  };
-
   void CancelTimer();
   void Flush();
-  void SendBatch(NodeId destination, Outbox& outbox);
   void DeliverMessage(NodeId sender, pb::RaftMessage& message);
   Result<ReplicaDriver*> FindReplica(GroupId group);
   Task<Result<pb::CheckpointPageResponse>> InstallCheckpointPage(pb::CheckpointPage& page);
@@ -57,7 +52,7 @@ class ReactorDriver {
   const size_t index_;
   std::map<GroupId, ReplicaDriver*> replicas_;
   std::vector<GroupId> scheduled_groups_;
-  std::map<NodeId, Outbox> outboxes_;
+  Outbox outbox_;
   EventLoop::TimerId timer_ = 0;
   TimePoint timer_deadline_;
   std::shared_ptr<int> lifetime_ = std::make_shared<int>();

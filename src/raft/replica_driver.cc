@@ -18,6 +18,13 @@ constexpr int kMaxEntriesPerFlush = 512;
 constexpr Duration kApplyTimeSlice = 20ms;
 constexpr uint64_t kMaxDeferredEntries = 128;
 
+// Also the delay of one commit when a voter that gets each entry at once stalls. See journal/short-commit.md.
+constexpr Duration kBatchInterval = 2ms;
+
+// A follower applies entries in batches, because all but the first then find the code and data in the CPU's caches.
+constexpr uint64_t kFollowerBatchSize = 8;
+constexpr Duration kFollowerApplyInterval = 10ms;
+
 // As a fraction of ClusterConfig::raft_retained_bytes.
 constexpr uint64_t kPageDivisor = 256;
 
@@ -43,7 +50,7 @@ Task<Result<std::unique_ptr<Replica>>> ReplicaDriver::Start(Environment& environ
   if (applied->position.index > 0) co_await SyncStore(store);
 
   const CoreOptions core_options{options.group, environment.node, GetRandom() | 1,
-                                 environment.config.raft_retained_bytes};
+                                 environment.config.raft_retained_bytes, kBatchInterval};
   std::unique_ptr<ReplicaDriver> replica(new ReplicaDriver(environment, wal, reactor, std::move(options)));
   Result<DurableState> durable = wal.Attach(core_options.group, *replica);
   FIRN_CO_RETURN_IF_ERROR(durable);
@@ -149,11 +156,6 @@ void ReplicaDriver::HandleTimer() {
   ScheduleFlush();
 }
 
-void ReplicaDriver::HandleDurableRecords(size_t record_count) {
-  core_->HandleDurableRecords(record_count, GetNow());
-  ScheduleFlush();
-}
-
 void ReplicaDriver::ScheduleFlush() {
   if (!std::exchange(is_flush_scheduled_, true)) reactor_.ScheduleFlush(options_.group);
 }
@@ -161,13 +163,23 @@ void ReplicaDriver::ScheduleFlush() {
 void ReplicaDriver::QueueOutput() {
   is_flush_scheduled_ = false;
   const TimePoint now = GetNow();
-  if (std::optional<pb::WalRecord> record = core_->TakeRecord(now)) wal_.Append(std::move(*record));
+  if (const size_t record_count = TakeDurableCount()) core_->HandleDurableRecords(record_count, now);
+  if (std::optional<pb::WalRecord> record = core_->TakeRecord(now))
+    wal_.Append(std::move(*record), core_->TakeAcknowledgement());
   for (OutgoingMessage& outgoing : core_->TakeMessages(now)) reactor_.QueueMessage(std::move(outgoing));
   reactor_.ScheduleTimer(core_->GetTimerDeadline());
+  if (core_->IsWaitingForDisk() && !RequestDurableNotice()) ScheduleFlush();
 }
 
 void ReplicaDriver::ApplyCommittedEntries() {
-  const TimePoint slice_end = GetNow() + kApplyTimeSlice;
+  const TimePoint start_time = GetNow();
+  // The next heartbeat's flush applies the rest.
+  if (leading_term_ == 0 && !core_->IsLeader() && was_current_ && start_time < next_apply_time_ &&
+      core_->GetApplicableIndex() < applied_index_ + kFollowerBatchSize) {
+    return;
+  }
+  next_apply_time_ = start_time + kFollowerApplyInterval;
+  const TimePoint slice_end = start_time + kApplyTimeSlice;
   const bool has_term_ended = leading_term_ != 0 && !IsLeading();
   // Entries of the ended term come first, so that a transfer leaves no proposal with an unknown outcome.
   for (int count = 0; applied_index_ < core_->GetApplicableIndex(); ++count) {

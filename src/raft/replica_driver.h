@@ -49,7 +49,7 @@ class ReplicaDriver final : public Replica, private WriteAheadLog::Listener {
  private:
   ReplicaDriver(Environment& environment, WriteAheadLog& wal, ReactorDriver& reactor, ReplicaOptions options);
 
-  void HandleDurableRecords(size_t record_count) override;
+  void HandleDurableNotice() override { ScheduleFlush(); }
   void HandleRewriteRequest() override;
 
   // True between StartLeading and the loss of leadership, which precedes StopLeading.
@@ -73,6 +73,7 @@ class ReplicaDriver final : public Replica, private WriteAheadLog::Listener {
   uint64_t synced_index_ = 0;
   std::optional<uint64_t> syncing_index_;
   uint64_t leading_term_ = 0;  // Between StartLeading and StopLeading; otherwise 0.
+  TimePoint next_apply_time_;
   bool was_current_ = false;
   bool is_flush_scheduled_ = false;
   WriteBatch batch_;

@@ -1,5 +1,8 @@
 // How the leader brings one follower up to date: probing, pipelining with flow control, and checkpoints.
 #include <algorithm>
+#include <tuple>
+
+#include <absl/container/inlined_vector.h>
 
 #include "raft/core.h"
 
@@ -19,18 +22,39 @@ int64_t EncodeTime(TimePoint time) { return time.time_since_epoch().count(); }
 // Send times double as sequence numbers, so they increase even when the clock has not.
 TimePoint Core::MakeSendTime(TimePoint now) { return last_send_time_ = std::max(now, last_send_time_ + 1ns); }
 
+// Each batch is a race with the voters that get every entry at once, and the winners take that role.
+void Core::SelectBatchedPeers() {
+  absl::InlinedVector<Peer*, 8> voters;
+  for (auto& [node, peer] : peers_) {
+    if (peer.is_current && peer.mode == Peer::Mode::kReplicate && IsVoter(node)) {
+      voters.push_back(&peer);
+    } else {
+      peer.is_batched = false;
+    }
+  }
+  std::ranges::sort(voters, std::greater(),
+                    [](const Peer* peer) { return std::tuple(peer->durable_index, !peer->is_batched); });
+  for (size_t rank = 0; rank < voters.size(); ++rank) voters[rank]->is_batched = rank + 1 >= GetMajority();
+}
+
 void Core::SendAppendRequests(NodeId node, Peer& peer, TimePoint now) {
   if (peer.sent_index < log_.GetBase().index) {
     if (peer.mode == Peer::Mode::kReplicate) StartProbe(peer, log_.GetBase().index);
     peer.sent_index = log_.GetBase().index;
   }
   const uint64_t flow_control_bytes = std::min(options_.retained_bytes, kMaxFlowControlBytes);
-  while (peer.mode == Peer::Mode::kReplicate && peer.sent_index < log_.GetLastIndex() &&
+  // While the leader's own disk is behind, a commit needs one more follower.
+  const bool is_deferred =
+      peer.is_batched && now < peer.batch_time && transfer_target_ == 0 && durable_index_ >= commit_index_;
+  if (is_deferred && peer.sent_index < log_.GetLastIndex())
+    next_batch_time_ = std::min(next_batch_time_, peer.batch_time);
+  while (!is_deferred && peer.mode == Peer::Mode::kReplicate && peer.sent_index < log_.GetLastIndex() &&
          log_.GetBytesAfter(peer.durable_index) <
              log_.GetBytesAfter(peer.sent_index) + flow_control_bytes / kWindowDivisor) {
     Log::Entries& entries = *AddAppendRequest(node, peer, now).mutable_entries();
     log_.CopyEntriesAfter(peer.sent_index, flow_control_bytes / kMessageDivisor, entries);
     peer.sent_index += entries.size();
+    peer.batch_time = now + options_.batch_interval;
   }
   // A heartbeat names the last entry sent, so a follower that has lost a request rejects it.
   if (std::exchange(peer.needs_heartbeat, false)) AddAppendRequest(node, peer, now);
@@ -83,6 +107,7 @@ void Core::ReceiveAppendResponse(NodeId sender, const pb::RaftMessage& message, 
   }
   ConfirmPeers();
   AdvanceCommitIndex();
+  SelectBatchedPeers();
 }
 
 // Discards what earlier incarnations acknowledged. The new one must store everything that they may have stored.

@@ -11,7 +11,10 @@ constexpr Duration kDeletionPollInterval = 10ms;
 
 }  // namespace
 
-WriteAheadLog::WriteAheadLog(Environment& environment) : environment_(environment) {}
+WriteAheadLog::WriteAheadLog(Environment& environment)
+    : environment_(environment),
+      log_reactor_(environment.log_reactor.value_or(environment.reactors.front())),
+      acknowledgements_(*log_reactor_.network, environment.reactors.size()) {}
 
 WriteAheadLog::~WriteAheadLog() {
   const std::lock_guard lock(writer_guard_->mutex);
@@ -50,9 +53,10 @@ Task<> WriteAheadLog::DeleteGroup(GroupId group_id) {
   while (HasGroup(group_id)) co_await Sleep(kDeletionPollInterval);
 }
 
-void WriteAheadLog::Append(pb::WalRecord record) {
+void WriteAheadLog::Append(pb::WalRecord record, std::optional<OutgoingMessage> acknowledgement) {
   QueuedRecord queued{record.group(), record.is_full_state(), record.is_deletion()};
   queued.bytes = EncodeRecord(std::move(record));
+  queued.acknowledgement = std::move(acknowledgement);
   const std::lock_guard lock(mutex_);
   queue_.push_back(std::move(queued));
 }
@@ -62,23 +66,28 @@ void WriteAheadLog::StartWriting() {
     const std::lock_guard lock(mutex_);
     if (queue_.empty() || std::exchange(is_writing_, true)) return;
   }
-  EventLoop& loop = *environment_.log_reactor.value_or(environment_.reactors.front()).loop;
-  loop.Post([this, guard = writer_guard_] {
+  log_reactor_.loop->Post(MakeWriteCallback());
+}
+
+Function<void()> WriteAheadLog::MakeWriteCallback() {
+  return [this, guard = writer_guard_] {
     const std::lock_guard lock(guard->mutex);
     if (!guard->is_destroyed) writer_task_.Spawn(WriteQueuedRecords());
-  });
+  };
 }
 
 Task<> WriteAheadLog::WriteQueuedRecords() {
-  while (std::optional<Write> write = PrepareWrite()) {
-    const Segment& segment = write->segment;
-    write_timer_.RecordStart(GetNow());
-    const Status status = co_await segment.file->WriteAndSync(segment.end_offset, std::move(write->bytes));
-    write_timer_.RecordEnd(GetNow());
-    // A retry could succeed although the kernel has dropped the dirty pages.
-    if (!status.ok()) AbortProcess(fmt::format("cannot write {}: {}", segment.path, status.ToString()));
-    CompleteWrite(*write);
-  }
+  std::optional<Write> write = PrepareWrite();
+  if (!write) co_return;
+  const Segment& segment = write->segment;
+  write_timer_.RecordStart(GetNow());
+  const Status status = co_await segment.file->WriteAndSync(segment.end_offset, std::move(write->bytes));
+  write_timer_.RecordEnd(GetNow());
+  // A retry could succeed although the kernel has dropped the dirty pages.
+  if (!status.ok()) AbortProcess(fmt::format("cannot write {}: {}", segment.path, status.ToString()));
+  CompleteWrite(*write);
+  // The next write blocks the loop, so it must follow the network's flush.
+  log_reactor_.loop->PostWhenIdle(MakeWriteCallback());
 }
 
 // Takes the queued records that fit into one segment. Without any, gives up the writer's role.
@@ -123,28 +132,32 @@ bool WriteAheadLog::StartSegment() {
   return true;
 }
 
-void WriteAheadLog::CompleteWrite(const Write& write) {
-  std::map<size_t, std::map<GroupId, size_t>> record_counts_by_reactor;
+void WriteAheadLog::CompleteWrite(Write& write) {
+  std::vector<GroupId> notified_groups;
   {
     const std::lock_guard lock(mutex_);
     for (const QueuedRecord& record : write.records) {
       TrackRecord(record, write.segment.header.sequence);
-      ++record_counts_by_reactor[GetReactorIndex(record.group)][record.group];
+      Listener* listener = groups_[record.group].listener;
+      if (listener == nullptr) continue;
+      ++listener->durable_count_;
+      if (listener->needs_notice_.exchange(false)) notified_groups.push_back(record.group);
     }
     if (write.segment.end_offset == 0 || std::ranges::any_of(write.records, &QueuedRecord::is_full_state)) {
       ReclaimSegments();
     }
   }
-  for (auto& [reactor, record_counts] : record_counts_by_reactor) {
-    PostToReactor(reactor, [this, counts = std::move(record_counts)] {
-      for (const auto& [group, record_count] : counts) {
-        if (Listener* listener = FindListener(group)) listener->HandleDurableRecords(record_count);
-      }
+  for (const GroupId group : notified_groups) {
+    PostToReactor(GetReactorIndex(group), [this, group] {
+      if (Listener* listener = FindListener(group)) listener->HandleDurableNotice();
     });
   }
+  for (QueuedRecord& record : write.records) {
+    if (record.acknowledgement) acknowledgements_.AddMessage(std::move(*record.acknowledgement));
+  }
+  acknowledgements_.SendBatches();
   for (const QueuedRecord& record : write.records) {
     if (!record.is_deletion) continue;
-    // After the notifications above, which the group's next listener must not get.
     PostToReactor(GetReactorIndex(record.group), [this, group = record.group] {
       const std::lock_guard lock(mutex_);
       groups_.erase(group);

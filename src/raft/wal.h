@@ -13,25 +13,45 @@
 #include "cluster/service.h"
 #include "io/task_scope.h"
 #include "raft/log.h"
+#include "raft/outbox.h"
 #include "raft/wal_format.h"
 #include "raft/write_timer.h"
 
 namespace firn::raft {
 
-// A process's write-ahead log, shared by the groups of all reactors. Environment::log_reactor writes everything that
-// is pending, and continues until nothing is.
+// A process's write-ahead log, shared by the groups of all reactors. Environment::log_reactor writes everything that is
+// pending, and continues until nothing is. It also sends the followers' acknowledgements, and wakes a group's reactor
+// only on request, so that neither costs a handoff. See journal/short-commit.md.
 //
 // A segment is recycled once every group has written a full state to a later one.
 class WriteAheadLog {
  public:
-  // Called on the group's reactor, never from inside a call to the log.
+  // All methods run on the group's reactor. The virtual ones never run inside a call to the log.
   class Listener {
    public:
     virtual ~Listener() = default;
-    // The group's oldest `record_count` unreported records are on disk.
-    virtual void HandleDurableRecords(size_t record_count) = 0;
+    // Follows a RequestDurableNotice that has returned true, once TakeDurableCount has something to report.
+    virtual void HandleDurableNotice() = 0;
     // The group should append a full state soon.
     virtual void HandleRewriteRequest() = 0;
+
+   protected:
+    // How many of the group's oldest unreported records are on disk.
+    size_t TakeDurableCount() {
+      needs_notice_ = false;
+      return durable_count_.exchange(0);
+    }
+    // Returns false if TakeDurableCount already has something to report.
+    bool RequestDurableNotice() {
+      needs_notice_ = true;  // The writer sets the count and then reads this, so at least one side sees the other.
+      return durable_count_ == 0;
+    }
+
+   private:
+    friend class WriteAheadLog;
+
+    std::atomic<size_t> durable_count_ = 0;
+    std::atomic<bool> needs_notice_ = false;
   };
 
   // Runs on the first reactor.
@@ -49,8 +69,8 @@ class WriteAheadLog {
   // For a group that is not attached. Supersedes its records, so that it needs no segment.
   Task<> DeleteGroup(GroupId group);
 
-  // Queues `record` for the next StartWriting.
-  void Append(pb::WalRecord record);
+  // Queues `record` for the next StartWriting. `acknowledgement` is sent once it is on disk.
+  void Append(pb::WalRecord record, std::optional<OutgoingMessage> acknowledgement = std::nullopt);
   void StartWriting();
 
   // True while the last segment is in use and no other can be created. Its space is needed for full states.
@@ -80,6 +100,7 @@ class WriteAheadLog {
     bool is_full_state;
     bool is_deletion;
     std::string bytes;
+    std::optional<OutgoingMessage> acknowledgement;
   };
   struct Write {
     Segment segment;  // Its end_offset is where `bytes` go.
@@ -97,9 +118,10 @@ class WriteAheadLog {
   Task<> MaintainSpareSegments();
 
   // wal.cc
+  Function<void()> MakeWriteCallback();
   Task<> WriteQueuedRecords();
   std::optional<Write> PrepareWrite();
-  void CompleteWrite(const Write& write);
+  void CompleteWrite(Write& write);
   Listener* FindListener(GroupId group);
   void PostToReactor(size_t reactor_index, Function<void()> callback);
   size_t GetReactorIndex(GroupId group) const { return group % environment_.reactors.size(); }
@@ -110,6 +132,8 @@ class WriteAheadLog {
   void ReclaimSegments();
 
   Environment& environment_;
+  const Reactor log_reactor_;
+  Outbox acknowledgements_;  // Only for log_reactor_.
   std::atomic<bool> is_full_ = false;
   WriteTimer write_timer_;
 

@@ -368,10 +368,11 @@ TEST_F(OverloadedNodeTest, ForwardedRequestsWaitInTheLeadersQueue) {
 
 TEST_F(OverloadedNodeTest, NothingMovesWhileAllNodesAreOverloaded) {
   const std::vector<uint64_t> terms = ListTerms();
-  StartLoad({1, 2, 3, 4, 5, 6}, 150);
+  // Workers that use all nodes could collect in the queues of two.
+  for (const ShardId shard : {1, 2, 3}) StartLoad({shard, shard + 3}, 50);
   world_.RunFor(25s);
   EXPECT_EQ(ListTerms(), terms);
-  EXPECT_TRUE(GetNodeStatus(1).health().is_busy());
+  for (const NodeId node : {1, 2, 3}) EXPECT_TRUE(GetNodeStatus(node).health().is_busy());
   ExpectImpairment(pb::IMPAIRMENT_NONE);
 }
 

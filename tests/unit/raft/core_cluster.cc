@@ -4,7 +4,8 @@
 
 namespace firn::raft {
 
-CoreCluster::CoreCluster(NodeId voter_count) : voter_count_(voter_count) {
+CoreCluster::CoreCluster(NodeId voter_count, Duration batch_interval)
+    : voter_count_(voter_count), batch_interval_(batch_interval) {
   for (NodeId node = 1; node <= voter_count; ++node) Start(node);
   RunFor(2 * kHeartbeatInterval);
   EXPECT_EQ(FindLeader(), 1);
@@ -37,7 +38,9 @@ void CoreCluster::Start(NodeId id) {
   for (const pb::WalRecord& record : node.disk) durable.Replay(record);
   AppliedState applied;
   for (NodeId voter = 1; voter <= voter_count_; ++voter) applied.membership.add_voters(voter);
-  node.core.emplace(CoreOptions{1, id, random_() | 1}, std::move(durable), std::move(applied), now_);
+  node.core.emplace(
+      CoreOptions{.group = 1, .node = id, .incarnation = random_() | 1, .batch_interval = batch_interval_},
+      std::move(durable), std::move(applied), now_);
   node.pending_records.clear();
   node.checked_index = 0;
 }
