@@ -10,6 +10,8 @@
 #include <ctime>
 #include <utility>
 
+#include "runtime/machine_load.h"
+
 namespace firn {
 namespace {
 
@@ -41,8 +43,8 @@ struct SchedulingAttributes {
   uint64_t period;
 };
 
-// A yield gives up the rest of the thread's time slice, by default 3 ms. A shorter slice leaves its share of the CPU
-// unchanged and needs no privilege. Linux before 6.12 ignores it, and a failure costs only latency.
+// A thread with a shorter time slice preempts others when it is woken, and gives up less in a yield. Its share of the
+// CPU is unchanged, and it needs no privilege. Linux before 6.12 ignores it, and a failure costs only latency.
 void ShortenTimeSlice() {
   thread_local bool is_shortened = false;
   if (std::exchange(is_shortened, true)) return;
@@ -63,6 +65,12 @@ int GetMaxAwakeThreadCount() {
   return max_count;
 }
 
+// Never destroyed, because threads poll until the process has exited.
+MachineLoad& GetMachineLoad() {
+  static auto* const load = new MachineLoad;
+  return *load;
+}
+
 }  // namespace
 
 TimePoint ReadMonotonicClock() {
@@ -72,6 +80,8 @@ TimePoint ReadMonotonicClock() {
 }
 
 AdaptivePoller::AdaptivePoller(Duration max_poll_duration) : max_poll_duration_(max_poll_duration) {
+  ShortenTimeSlice();
+  GetMachineLoad();  // Opens its file while descriptors are available.
   AddAwakeThreads(1);
 }
 
@@ -104,7 +114,7 @@ bool AdaptivePoller::Poll(TimePoint start, FunctionRef<bool()> is_ready) {
   for (TimePoint now = start; now < start + max_poll_duration_;) {
     if (is_ready()) return true;
     if (awake_thread_count.load(std::memory_order_relaxed) > GetMaxAwakeThreadCount()) return false;
-    ShortenTimeSlice();
+    if (!GetMachineLoad().HasFreeCores(now)) return false;
     const TimePoint previous = now;
     sched_yield();
     now = ReadMonotonicClock();

@@ -26,7 +26,7 @@ struct ServerOptions {
   // The threads that serve shared connections. 0 selects a count from the role and the machine's cores.
   uint32_t io_thread_count = 0;
   // For each reactor. 0 sends all requests of clients through the I/O threads; see journal/transport.md.
-  size_t max_direct_client_count = 16;
+  size_t max_direct_client_count = 64;
   // Runs on the calling thread before on_ready. From then on the host lives until the process exits.
   Function<void(ServerHost& host)> on_started;
   // Runs on the first reactor once the service has started and accepts requests.

@@ -11,7 +11,7 @@
 namespace firn {
 namespace {
 
-constexpr Duration kDefaultPollDuration = 1ms;
+constexpr Duration kDefaultPollDuration = 500us;
 constexpr size_t kMaxEventCount = 512;
 
 // Posted callbacks that keep posting others delay idle callbacks, timers and I/O by at most this, plus one round.

@@ -1,4 +1,6 @@
+#include <sched.h>
 #include <sys/eventfd.h>
+#include <unistd.h>
 
 #include <ctime>
 #include <latch>
@@ -110,6 +112,33 @@ TEST(SystemLoopTest, StopsPollingWhenIdle) {
   const Duration start = GetThreadCpuTime();
   loop.RunUntilComplete(SleepFor(300ms));
   EXPECT_LT(GetThreadCpuTime() - start, 30ms);
+}
+
+TEST(SystemLoopTest, SleepsBetweenTheEventsOfALightLoad) {
+  SystemLoop loop;
+  const Duration start = GetThreadCpuTime();
+  for (int index = 0; index < 400; ++index) loop.RunUntilComplete(SleepFor(800us));
+  EXPECT_LT(GetThreadCpuTime() - start, 400 * 400us);
+}
+
+TEST(AdaptivePollerTest, DoesNotPollWhileTheMachineHasNoFreeCore) {
+  const long core_count = sysconf(_SC_NPROCESSORS_ONLN);
+  cpu_set_t one_core{};
+  CPU_SET(sched_getcpu(), &one_core);
+  std::latch started(core_count);
+  std::list<std::jthread> threads;
+  for (long index = 0; index < core_count; ++index) {
+    // They share a core, because a thread that waits for one counts too.
+    threads.emplace_back([&](const std::stop_token& stop) {
+      sched_setaffinity(0, sizeof(one_core), &one_core);
+      started.count_down();
+      while (!stop.stop_requested()) sched_yield();
+    });
+  }
+  started.wait();
+  std::this_thread::sleep_for(5ms);  // Until an earlier sample of the load has expired.
+  int check_count = 0;
+  EXPECT_FALSE(AdaptivePoller(1s).PollUnlessSuspended([&] { return ++check_count > 1; }));
 }
 
 TEST(SystemLoopTest, DestroyedWatchGetsNoPendingEvent) {
