@@ -20,7 +20,7 @@ firn_add_module(runtime firn_cluster Boost::headers OpenSSL::SSL ${rocksdb_libra
 firn_add_module(raft firn_cluster)
 firn_add_module(storage firn_cluster)
 firn_add_module(data firn_storage)
-firn_add_module(archive firn_storage)
+firn_add_module(archive firn_storage OpenSSL::Crypto)
 firn_add_module(backend firn_archive firn_runtime PkgConfig::libcurl)
 firn_add_module(meta firn_raft firn_data firn_archive PkgConfig::libzstd)
 firn_add_module(mover firn_data firn_archive)

@@ -20,14 +20,22 @@ from the code. All but the fourth were reproduced on real processes, and all hav
 
 - **Refuse the inventory if one node is incomplete, or only if all are?** One. The other node may be the one that lacks the copy, for
   example after the loss of its spool. The cost is that an object that never downloads stops a restore until an operator moves it away.
-- **A `list` that always omits volumes**, for example after its first page, still hides them from a node without a catalog. Nothing else names
-  them then, since volume ids are random. So a node that has its catalog reports such a listing, while there is time to correct it.
 - **When is a volume unreadable?** Counting failures alone would rebuild each requested volume during any outage. So the identity
   object must download correctly after each failure. A site whose small objects are on disk while its drives are down still passes that
   test. It then pays for a rebuild of the requested volumes, whose other copies the restores have recalled anyway, and loses nothing.
   A failed `RestoreObject` does not count, since its usual causes are permissions and capacity.
-- **Reservations that lapse** would keep slow recalls from delaying others on a small disk. But 256 downloads could then arrive at once and
-  fill the disk under the catalog. They stay, and the manual states the limit.
+
+## Five faults that were first left as limits
+
+Each has a test in `test_archive_backends.py`, whose result without the fix is in the second column.
+
+| Fault | Without the fix | Fix, and the options that lost |
+| --- | --- | --- |
+| A `list` that always omits volumes, and a lost catalog | The restore adopted 0 of 1 files, and reported nothing | A ledger that `stat` alone can find: numbered objects, each naming a block of 32 ids. One inventory object would need overwriting, which a site's `put` does not promise, and a `get` at each start. An entry for each volume would add 7 calls to the 13 of an upload, and one for each run of 4,096 ids would cost that many `stat` calls for each earlier start. The cost now is one entry for 32 volumes, and at most 32 `stat` calls at a start |
+| A `stat` of over 0.5 s | The release succeeded after both objects had been removed | The shard repeats its request for up to 6 s and says how long it has waited, so the node keeps no state for it. Only a `stat` that began since then counts, with 100 ms of tolerance in a repeat: without that, the simulator showed a repeat that travelled longer than the first request discarding its answer. One of over 4 s counts for the release during which it ends, because otherwise such a site could never release, and a new one would be as old when it ended |
+| Downloads that wait for tapes have reserved the disk | A volume that was online took over 60 s | A new recall preempts the youngest overdue download whose file is still empty. Reservations that lapse were rejected: 256 downloads could arrive at once and fill the disk under the catalog. A `prepare` call would help only the sites that write one. Preempting for any waiter would restart every slow download several times, so only a recall that has never run may do it |
+| A lost index | It stayed lost, so a lost catalog cost a recall | It is written again from the catalog, which has the headers |
+| A rolled-back spool, and an object without an index | An object of 204,990 bytes was overwritten by 102,495 | The object is recalled, and its bytes beyond the catalogued copies are appended to the file. Replacing the file would trade verified copies for an upload that was never verified |
 
 ## What held
 

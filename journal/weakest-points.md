@@ -9,8 +9,6 @@ All are from reading, unless the row says otherwise.
 
 | Effect | Where |
 | --- | --- |
-| A back end whose `list` always omits a volume hides it from a node without a catalog, and a restore then omits its files without a report. With a `stat` slower than 0.5 s, a release accepts an answer of up to 2 minutes ago. Recalls wait once running downloads have reserved the spool | `archive-backend-faults.md` |
-| A lost index is not uploaded again. A rolled-back spool file can overwrite a longer object that has no index | `archive-backend-faults.md` |
 | A diverged replica that leads for all of `purge_delay` still has a chunk destroyed. Removing millions of empty directories can fill the metadata disks' reserve | |
 | `firn upgrade finalize` does not see a mount that is cut off until its sessions expire. Open files count toward no pin limit. A metadata outage of over 10 s restarts running transfers | |
 | `RENAME_NOREPLACE` can give `EEXIST` for a target that another mount created after it had removed the source, if the caller gets no CPU for over 1 s between its two lookups | `lookup_guard.cc` |

@@ -30,8 +30,10 @@ class RemoteArchiveClient final : public ArchiveClient {
   }
 
   Task<Result<std::vector<pb::CopyResult>>> ConfirmCopies(NodeId node, std::vector<pb::ArchiveObject> objects,
-                                                          Duration timeout) override {
+                                                          Duration timeout,
+                                                          std::optional<Duration> max_answer_age) override {
     pb::ConfirmCopiesRequest request;
+    if (max_answer_age) request.set_max_answer_age_ms(ToMilliseconds(*max_answer_age));
     request.mutable_objects()->Add(objects.begin(), objects.end());
     const Result<pb::CopyResults> response =
         co_await CallNode(network_, {node}, methods::kConfirmCopies, request, timeout);

@@ -116,8 +116,10 @@ class ArchiveClient {
   // For each of `objects` (at most kMaxBatchSize), in order: OK and the current location if the running process of
   // `node` has a copy with that size and checksum on its disk that was read back and is not known to be bad;
   // NOT_FOUND or CORRUPTED if it certainly has none; otherwise UNAVAILABLE. Needs no drive.
-  virtual Task<Result<std::vector<pb::CopyResult>>> ConfirmCopies(NodeId node, std::vector<pb::ArchiveObject> objects,
-                                                                  Duration timeout) = 0;
+  // `max_answer_age` is that of pb::ConfirmCopiesRequest.
+  virtual Task<Result<std::vector<pb::CopyResult>>> ConfirmCopies(
+      NodeId node, std::vector<pb::ArchiveObject> objects, Duration timeout,
+      std::optional<Duration> max_answer_age = std::nullopt) = 0;
 
   // Durably removes the node's copies of `ids` (at most kMaxBatchSize), present or not, and refuses later copies
   // with these ids. They belong to one shard, whose `position` must continue the history that the node has seen.

@@ -41,6 +41,8 @@ inline constexpr Method<pb::VolumeSizeRequest, pb::VolumeSizeResponse> kGetVolum
 inline constexpr Method<pb::CheckVolumesRequest, pb::Empty> kCheckVolumes{520, "CheckVolumes", kClientRole | kMetaRole};
 inline constexpr Method<pb::RecallVolumesRequest, pb::RecallVolumesResponse> kRecallVolumes{521, "RecallVolumes",
                                                                                             kMetaRole};
+inline constexpr Method<pb::SiteObjectSizesRequest, pb::SiteObjectSizesResponse> kGetSiteObjectSizes{
+    522, "GetSiteObjectSizes", kClientRole};
 
 }  // namespace methods
 }  // namespace firn

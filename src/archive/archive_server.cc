@@ -74,6 +74,8 @@ class ArchiveServer final : public Service {
     server_.Register(methods::kPurgeObjects, [this](const CallContext&, auto& request) { return Purge(request); });
     server_.Register(methods::kGetArchiveNodeStatus, [this](const CallContext&, auto&) { return GetNodeStatus(); });
     server_.Register(methods::kGetVolumeSize, [this](const CallContext&, auto& request) { return GetSize(request); });
+    server_.Register(methods::kGetSiteObjectSizes,
+                     [spool](const CallContext&, auto& request) { return GetSiteObjectSizes(spool, request); });
     server_.Register(methods::kListCopies, [this](const CallContext&, auto& request) { return ListCopies(request); });
     server_.Register(methods::kStoreUndeleteMarks, [this](const CallContext&, auto& request) {
       return StoreUndeleteMarks(store_->GetCatalog().GetStore(), request);
@@ -152,6 +154,12 @@ class ArchiveServer final : public Service {
     co_return response;
   }
 
+  static Task<Result<pb::SiteObjectSizesResponse>> GetSiteObjectSizes(SpooledDevice* spool,
+                                                                      const pb::SiteObjectSizesRequest& request) {
+    if (spool == nullptr) co_return Status(pb::INVALID_ARGUMENT, "the node has no back end in its [nodes.archive]");
+    co_return co_await spool->GetSiteArchive().GetSizes(request);
+  }
+
   Task<Result<pb::ArchiveNodeStatus>> GetNodeStatus() {
     pb::ArchiveNodeStatus status;
     drive_service_.FillStatus(status);
@@ -168,6 +176,7 @@ class ArchiveServer final : public Service {
     status.set_copy_count(summary.copy_count());
     status.set_bytes_stored(summary.bytes_stored());
     status.set_volume_count(summary.volume_count());
+    status.set_site_object_count(summary.site_object_count());
     status.set_pending_repairs(repairer_.GetPendingCount());
     status.set_lost_copies(repairer_.GetLostCount());
     status.set_is_reconciling(!unreconciled_shards_.empty() || has_dropped_repairs_ ||

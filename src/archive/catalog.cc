@@ -223,6 +223,12 @@ void Catalog::SetBackendFingerprint(uint64_t fingerprint) {
   Commit({});
 }
 
+void Catalog::SetLedgerEnd(uint64_t entry_count, VolumeId last_block) {
+  summary_.set_ledger_entry_count(entry_count);
+  summary_.set_last_ledger_block(last_block);
+  Commit({});
+}
+
 void Catalog::SetVolumeOpen(VolumeId volume, bool is_open) {
   Update update;
   EditVolume(update, volume).set_is_open(is_open);
@@ -257,7 +263,7 @@ void Catalog::RemoveVolume(VolumeId volume) {
   if (record.repack_reason() != pb::REPACK_NONE) update.batch.Delete(MakeRecordKey(kRepackPrefix, volume));
   update.batch.Delete(MakeRecordKey(kVolumePrefix, volume));
   update.batch.Delete(MakeRecordKey(kEmptyVolumePrefix, volume));
-  summary_.set_volume_count(summary_.volume_count() - 1);
+  AdjustVolumeCount(volume, -1);
   Commit(std::move(update));
 }
 
@@ -285,6 +291,14 @@ void Catalog::SetScrubCursor(VolumeId volume) {
   Commit({});
 }
 
+void Catalog::AdjustVolumeCount(VolumeId volume, int64_t difference) {
+  if (IsSiteVolume(volume)) {
+    summary_.set_site_object_count(summary_.site_object_count() + difference);
+  } else {
+    summary_.set_volume_count(summary_.volume_count() + difference);
+  }
+}
+
 void Catalog::CountVolume(VolumeId volume, const pb::VolumeRecord& record, int64_t sign) {
   // The other bytes of an imported volume are not Firn's to free.
   if (!IsImportedVolume(volume)) {
@@ -304,7 +318,7 @@ pb::VolumeRecord& Catalog::EditVolume(Update& update, VolumeId volume) {
     CountVolume(volume, *record, -1);
     entry->second = *std::move(record);
   } else {
-    summary_.set_volume_count(summary_.volume_count() + 1);
+    AdjustVolumeCount(volume, 1);
   }
   if (entry->second.copy_count() == 0) update.batch.Delete(MakeRecordKey(kEmptyVolumePrefix, volume));
   return entry->second;

@@ -66,6 +66,7 @@ class Catalog {
   // Whether a back end holds a volume with copies.
   bool HasStoredVolumes() const;
   void SetBackendFingerprint(uint64_t fingerprint);
+  void SetLedgerEnd(uint64_t entry_count, VolumeId last_block);
   // Call it in ascending order of `begin`.
   void AddUnidentifiedRange(VolumeId volume, uint64_t begin, uint64_t end);
   void ClearUnidentifiedRanges(VolumeId volume);
@@ -87,6 +88,7 @@ class Catalog {
   void ComputeVolumeCounters();
   void RewritePositionKeys();
   std::vector<VolumeId> ListIndexedVolumes(char prefix) const;
+  void AdjustVolumeCount(VolumeId volume, int64_t difference);
   // `sign` is 1 to add the volume to the summary's sums, and -1 to subtract it.
   void CountVolume(VolumeId volume, const pb::VolumeRecord& record, int64_t sign);
   pb::VolumeRecord& EditVolume(Update& update, VolumeId volume);

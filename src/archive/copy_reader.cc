@@ -34,6 +34,8 @@ void FillResponse(VolumeStore& store, const PlannedRange& range, Result<std::str
     }
     bytes->erase(0, range.copy.record.header_size());
   }
+  if (const std::optional<uint64_t> checksum = store.GetDevice().FindVerifiedChecksum(range.copy.record.volume()))
+    range.response->set_verified_checksum(*checksum);
   bytes->resize(range.content_length);
   range.response->set_data(*std::move(bytes));
 }

@@ -97,6 +97,7 @@ Task<Result<pb::RecallVolumesResponse>> DriveService::RecallVolumes(const pb::Re
   device.FillStatus(status);
   if (status.is_stalled() || status.is_volume_directory_unavailable())
     co_return Status(pb::UNAVAILABLE, "the node cannot use its disk");
+  for (const pb::ArchiveObject& object : request.objects()) store_.AdoptCopy(object);
   pb::RecallVolumesResponse response;
   response.set_recall_latency_ms(ToMilliseconds(recall_latency_));
   for (const pb::RecallVolumesRequest::Volume& volume : request.volumes()) {

@@ -8,6 +8,7 @@
 
 // Volumes that Firn did not write and never changes; see docs/import.md. A copy on such a volume is the bare content,
 // without a header or a trailer. A synthetic volume is an imported volume that has no file: its bytes are computed.
+// A site volume is an imported volume that is one object of the site's earlier archive, and so has one copy.
 namespace firn {
 
 inline constexpr int kVolumeNumberBits = 40;
@@ -17,6 +18,11 @@ inline constexpr NodeId kMaxImportNode = (1 << 14) - 1;
 inline constexpr uint64_t kImportedVolumeFlag = uint64_t{1} << 55;
 inline constexpr uint64_t kSyntheticVolumeFlag = uint64_t{1} << 54;
 
+// The other bits of a site volume's id are the index of its location and the FID that the import has created.
+inline constexpr uint64_t kSiteVolumeFlag = uint64_t{1} << 63;
+inline constexpr int kSiteVolumeFidBits = 62;
+inline constexpr size_t kMaxSiteKeyLength = 1024;
+
 // Precedes the number of a synthetic volume in a manifest.
 inline constexpr std::string_view kSyntheticVolumePrefix = "synthetic-";
 
@@ -24,10 +30,24 @@ inline constexpr std::string_view kSyntheticVolumePrefix = "synthetic-";
 constexpr uint64_t MakeImportedVolumeId(NodeId node, uint64_t number, bool is_synthetic) {
   return kImportedVolumeFlag | (is_synthetic ? kSyntheticVolumeFlag : 0) | uint64_t{node} << kVolumeNumberBits | number;
 }
-constexpr bool IsImportedVolume(uint64_t volume) { return (volume & kImportedVolumeFlag) != 0; }
-constexpr bool IsSyntheticVolume(uint64_t volume) { return (volume & kSyntheticVolumeFlag) != 0; }
+constexpr uint64_t MakeSiteVolumeId(Fid fid, int location_index) {
+  return kSiteVolumeFlag | static_cast<uint64_t>(location_index) << kSiteVolumeFidBits | fid;
+}
+constexpr Fid GetSiteVolumeFid(uint64_t volume) { return volume & ((uint64_t{1} << kSiteVolumeFidBits) - 1); }
+constexpr bool IsImportedVolume(uint64_t volume) { return volume >= kImportedVolumeFlag; }
+constexpr bool IsSiteVolume(uint64_t volume) { return volume >= kSiteVolumeFlag; }
+constexpr bool IsSyntheticVolume(uint64_t volume) {
+  return !IsSiteVolume(volume) && (volume & kSyntheticVolumeFlag) != 0;
+}
 constexpr NodeId GetImportNode(uint64_t volume) { return (volume >> kVolumeNumberBits) & kMaxImportNode; }
 constexpr uint64_t GetVolumeNumber(uint64_t volume) { return volume & kMaxVolumeNumber; }
+
+// Replaces each kSiteVolumeFlag in `locations`, which are pb::ArchiveLocation, by the volume of the imported `fid`.
+void AssignSiteVolumes(auto& locations, Fid fid) {
+  for (int index = 0; index < locations.size(); ++index) {
+    if (locations[index].has_site_object()) locations[index].set_volume(MakeSiteVolumeId(fid, index));
+  }
+}
 
 // The synthetic volumes 2N and 2N + 1 hold the same objects, each shifted by the origin of its volume.
 uint64_t GetSyntheticOrigin(uint64_t volume_number);

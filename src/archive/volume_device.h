@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -116,8 +117,10 @@ class VolumeDevice {
   // The rest concerns a device with a back end. The defaults are those of one whose volumes are always online.
 
   // GetSize answers from the device's own record. This brings that up to date for `volumes` within a fraction of a
-  // second, and returns the errors of those for which it cannot.
-  virtual Task<std::map<VolumeId, Status>> ConfirmVolumes(std::set<VolumeId> /*volumes*/) {
+  // second, and returns the errors of those for which it cannot: TIMED_OUT if a repeat may get the answer. With
+  // `min_query_time`, the back end must have been asked since then.
+  virtual Task<std::map<VolumeId, Status>> ConfirmVolumes(std::set<VolumeId> /*volumes*/,
+                                                          std::optional<TimePoint> /*min_query_time*/) {
     co_return std::map<VolumeId, Status>();
   }
 
@@ -131,6 +134,9 @@ class VolumeDevice {
     StartRecall(volume, /*is_background=*/true);
     return {pb::UNAVAILABLE, fmt::format("volume {:#x} is being recalled", volume)};
   }
+
+  // Of an online site volume: XXH3-64 of the bytes that have matched the manifest.
+  virtual std::optional<uint64_t> FindVerifiedChecksum(VolumeId /*volume*/) { return std::nullopt; }
 
   // False for an empty volume while it is being uploaded, or while the copies that it has given away are only spooled.
   virtual bool MayRemove(VolumeId /*volume*/) { return true; }

@@ -123,7 +123,7 @@ class RemoteVolumeReader final : public VolumeReader {
     } else {
       piece.data = std::move(*range->mutable_data());
       if (range->has_copy()) piece.descriptor = std::move(*range->mutable_copy());
-      piece.status = VerifyPiece(part, piece);
+      piece.status = VerifyPiece(part, *range, piece);
     }
     if (!piece.status.ok()) {
       failed_sequence_ = part.sequence;
@@ -134,7 +134,7 @@ class RemoteVolumeReader final : public VolumeReader {
   }
 
   // Sets the checksum of a last piece.
-  Status VerifyPiece(const Part& part, CopyPiece& piece) {
+  Status VerifyPiece(const Part& part, const pb::ReadCopiesResponse::Range& range, CopyPiece& piece) {
     const bool is_whole = part.offset == 0 && part.IsLast();
     if (!is_whole) {
       if (part.offset == 0) checksum_.emplace();
@@ -142,10 +142,12 @@ class RemoteVolumeReader final : public VolumeReader {
     }
     if (!part.IsLast()) return {};
     piece.checksum = is_whole ? ComputeHash(piece.data) : checksum_->GetDigest();
-    if (piece.checksum == part.copy.checksum || part.copy.checksum == kUnknownChecksum) return {};
+    const bool uses_site_digest = part.copy.checksum == kUnknownChecksum && range.has_verified_checksum();
+    const uint64_t expected_checksum = uses_site_digest ? range.verified_checksum() : part.copy.checksum;
+    if (piece.checksum == expected_checksum || expected_checksum == kUnknownChecksum) return {};
     drive_->ReportBadCopy(part.copy.id);
     return {pb::CORRUPTED, fmt::format("the archive copy of FID {:#x} does not match its checksum {:#x}",
-                                       part.copy.id.fid, part.copy.checksum)};
+                                       part.copy.id.fid, expected_checksum)};
   }
 
   std::unique_ptr<RemoteDrive> drive_;

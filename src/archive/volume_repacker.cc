@@ -56,7 +56,8 @@ void VolumeRepacker::FillStatus(pb::ArchiveNodeStatus& status) const {
 }
 
 Task<Result<pb::ListVolumesResponse>> VolumeRepacker::ListVolumes(const pb::ListVolumesRequest& request) {
-  const std::vector<VolumeEntry> volumes = catalog_.ListVolumes(request.after(), kVolumesPerPage);
+  std::vector<VolumeEntry> volumes = catalog_.ListVolumes(request.after(), kVolumesPerPage);
+  std::erase_if(volumes, [](const VolumeEntry& volume) { return IsSiteVolume(volume.id); });
   pb::ListVolumesResponse page;
   for (const VolumeEntry& volume : volumes) *page.add_volumes() = DescribeVolume(volume);
   page.set_is_last_page(volumes.size() < kVolumesPerPage);

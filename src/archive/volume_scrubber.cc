@@ -37,7 +37,7 @@ Task<> VolumeScrubber::RunPasses() {
     co_await Sleep(kMinPassPause);
     for (std::optional<VolumeId> volume = catalog.FindNextVolume(catalog.GetSummary().scrub_cursor()); volume;
          volume = catalog.FindNextVolume(*volume)) {
-      if (IsSyntheticVolume(*volume)) break;  // These have the highest ids.
+      if (IsSyntheticVolume(*volume) || IsSiteVolume(*volume)) break;  // These have the highest ids.
       if (!IsDue(*volume)) {
         co_await Sleep(kSkipPause);
         continue;

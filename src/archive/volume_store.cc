@@ -50,6 +50,7 @@ pb::ArchiveLocation VolumeStore::GetLocation(const pb::CopyRecord& record) const
   location.set_node(node_);
   location.set_volume(record.volume());
   location.set_offset(record.offset());
+  if (record.has_site_object()) *location.mutable_site_object() = record.site_object();
   return location;
 }
 
@@ -112,8 +113,9 @@ void VolumeStore::AdoptCopy(const pb::ArchiveObject& object) {
     existing->set_checksum(object.checksum());
     return catalog_->PutCopies({{id, *std::move(existing)}});
   }
-  if (catalog_->IsPurged(id)) return;
+  if (catalog_->IsPurged(id) || IsSiteVolume(location->volume()) != location->has_site_object()) return;
   pb::CopyRecord record;
+  if (location->has_site_object()) *record.mutable_site_object() = location->site_object();
   record.set_volume(location->volume());
   record.set_offset(location->offset());
   record.set_size(object.size());
@@ -217,6 +219,7 @@ pb::CopyResult VolumeStore::DescribeCopy(const pb::ArchiveObject& object, const 
     result.set_code(is_unknown ? pb::UNAVAILABLE : pb::NOT_FOUND);
   } else if (record->is_unreadable() || errors.contains(record->volume())) {
     result.set_code(pb::UNAVAILABLE);
+    result.set_is_pending(!record->is_unreadable() && errors.at(record->volume()).code() == pb::TIMED_OUT);
   } else if (record->is_bad() || record->size() != object.size() ||
              !AreChecksumsCompatible(record->checksum(), object.checksum())) {
     result.set_code(pb::CORRUPTED);
@@ -237,7 +240,10 @@ Task<Result<pb::CopyResults>> VolumeStore::ConfirmCopies(const pb::ConfirmCopies
   }
   std::set<VolumeId> volumes;
   for (const CatalogEntry& copy : copies) volumes.insert(copy.record.volume());
-  VolumeErrors errors = co_await device_->ConfirmVolumes(std::move(volumes));
+  std::optional<TimePoint> min_query_time;
+  if (request.has_max_answer_age_ms())
+    min_query_time = GetNow() - std::chrono::milliseconds(request.max_answer_age_ms());
+  VolumeErrors errors = co_await device_->ConfirmVolumes(std::move(volumes), min_query_time);
   errors.merge(co_await CheckVolumeSizes(copies));
   pb::CopyResults response;
   for (const pb::ArchiveObject& object : request.objects()) *response.add_results() = DescribeCopy(object, errors);

@@ -61,7 +61,7 @@ Task<Status> VolumeWatcher::CheckAllVolumes() {
   for (VolumeId cursor = 0;;) {
     std::vector<Task<Status>> checks;
     for (VolumeEntry& volume : store_.GetCatalog().ListVolumes(cursor, kVolumesPerPage)) {
-      if (IsSyntheticVolume(volume.id)) break;  // These have the highest ids.
+      if (IsSyntheticVolume(volume.id) || IsSiteVolume(volume.id)) break;  // These have the highest ids.
       cursor = volume.id;
       checks.push_back(CheckVolume(std::move(volume)));
     }

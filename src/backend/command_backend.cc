@@ -30,8 +30,19 @@ std::string_view StripWhitespace(std::string_view text) {
 
 class CommandBackend final : public VolumeBackend {
  public:
-  CommandBackend(NodeConfig node, std::filesystem::path root_directory, uint64_t fingerprint)
-      : node_(std::move(node)), root_directory_(std::move(root_directory)), fingerprint_(fingerprint) {}
+  // `read_prefix` precedes the names of the calls `get` and `stat`.
+  CommandBackend(NodeConfig node, std::filesystem::path root_directory, uint64_t fingerprint,
+                 std::string read_prefix = "")
+      : node_(std::move(node)),
+        root_directory_(std::move(root_directory)),
+        fingerprint_(fingerprint),
+        read_prefix_(std::move(read_prefix)) {}
+
+  Result<ObjectSource*> GetSiteObjects() override {
+    if (!site_objects_)
+      site_objects_ = std::make_unique<CommandBackend>(node_, root_directory_, fingerprint_, "import-");
+    return site_objects_.get();
+  }
 
   uint64_t GetFingerprint() const override { return fingerprint_; }
 
@@ -40,16 +51,17 @@ class CommandBackend final : public VolumeBackend {
   }
 
   Task<Status> Get(std::string name, std::string path) override {
-    co_return (co_await Run({"get", name, root_directory_ / path}, node_.archive.transfer_timeout)).status();
+    co_return (co_await Run({read_prefix_ + "get", name, root_directory_ / path}, node_.archive.transfer_timeout))
+        .status();
   }
 
   Task<Result<uint64_t>> GetSize(std::string name) override {
-    const Result<std::string> output = co_await Run({"stat", name}, kQueryTimeout);
+    const Result<std::string> output = co_await Run({read_prefix_ + "stat", name}, kQueryTimeout);
     FIRN_CO_RETURN_IF_ERROR(output);
     if (uint64_t size = 0; absl::SimpleAtoi(*output, &size)) co_return size;
-    co_return Status(pb::IO_ERROR,
-                     fmt::format("`{} stat {}` must print only the size in bytes; it printed \"{}\"",
-                                 node_.archive.command, name, EscapeName(output->substr(0, kMaxQuotedLength))));
+    co_return Status(pb::IO_ERROR, fmt::format("`{} {}stat {}` must print only the size in bytes; it printed \"{}\"",
+                                               node_.archive.command, read_prefix_, EscapeName(name),
+                                               EscapeName(output->substr(0, kMaxQuotedLength))));
   }
 
   Task<Status> List(Function<void(std::string_view name)> visitor) override {
@@ -81,7 +93,7 @@ class CommandBackend final : public VolumeBackend {
   Task<Result<std::string>> Run(std::vector<std::string> arguments, Duration timeout,
                                 size_t max_output_size = kMaxOutputSize) {
     arguments.insert(arguments.begin(), node_.archive.command);
-    const std::string command_line = fmt::format("`{}`", fmt::join(arguments, " "));
+    const std::string command_line = fmt::format("`{}`", EscapeName(fmt::to_string(fmt::join(arguments, " "))));
     ChildProcessOptions options{std::move(arguments), {"FIRN_ARCHIVE_NODE=" + node_.name}, timeout};
     Result<ChildProcessResult> result =
         co_await calls_.Run([options = std::move(options), max_output_size](const CancellationFlag& flag) {
@@ -98,6 +110,8 @@ class CommandBackend final : public VolumeBackend {
   const NodeConfig node_;
   const std::filesystem::path root_directory_;
   const uint64_t fingerprint_;
+  const std::string read_prefix_;
+  std::unique_ptr<ObjectSource> site_objects_;
   BlockingCalls calls_;
 };
 

@@ -12,6 +12,7 @@
 #include "backend/s3_client.h"
 #include "backend/s3_credentials.h"
 #include "common/checksum.h"
+#include "common/escape.h"
 #include "runtime/local_file.h"
 
 namespace firn {
@@ -123,12 +124,38 @@ Result<ListingPage> ListPage(const S3Client& client, const std::string& token, c
 class S3Backend final : public VolumeBackend {
  public:
   S3Backend(const NodeConfig& node, std::filesystem::path root_directory, uint64_t fingerprint)
-      : config_(node.archive), root_directory_(std::move(root_directory)), fingerprint_(fingerprint), client_(node) {}
+      : config_(node.archive), root_directory_(std::move(root_directory)), fingerprint_(fingerprint), client_(node) {
+    if (config_.import_bucket.empty()) return;
+    NodeConfig site_node = node;
+    site_node.archive.bucket = std::exchange(site_node.archive.import_bucket, "");
+    site_objects_ = std::make_unique<S3Backend>(site_node, root_directory_, fingerprint);
+  }
+
+  Result<ObjectSource*> GetSiteObjects() override {
+    if (site_objects_) return site_objects_.get();
+    return Status(pb::INVALID_ARGUMENT, "the node has no import_bucket in its [nodes.archive]");
+  }
 
   uint64_t GetFingerprint() const override { return fingerprint_; }
   bool VerifiesUploads() const override { return !config_.verify_by_download; }
 
+  bool ComputesDigests() const override { return true; }
+
+  Task<Result<FileDigest>> ComputeDigest(std::string name) override {
+    return calls_.Run([this, name](const CancellationFlag& flag) -> Result<FileDigest> {
+      const Result<S3Response> response =
+          client_.SendAndCheck({.method = "GET", .key = name, .hashes_output = true}, flag);
+      FIRN_RETURN_IF_ERROR(response);
+      return FileDigest{response->output_size, response->output_checksum};
+    });
+  }
+
   Task<Status> CheckSettings(std::string name, std::string path) override {
+    if (site_objects_) {
+      const Result<uint64_t> size = co_await site_objects_->GetSize(name);
+      if (!size.ok() && size.code() != pb::NOT_FOUND)
+        co_return Status(pb::INVALID_ARGUMENT, "import_bucket: " + size.status().message());
+    }
     if (!config_.storage_class.empty()) {
       FIRN_CO_RETURN_IF_ERROR(co_await Put(std::move(path), name, ObjectKind::kVolume));
       FIRN_CO_RETURN_IF_ERROR(co_await Remove(name));
@@ -183,7 +210,7 @@ class S3Backend final : public VolumeBackend {
       response = co_await Send(request);
       FIRN_CO_RETURN_IF_ERROR(response);
       if (response->GetErrorCode() == "NoSuchKey")
-        co_return Status(pb::NOT_FOUND, fmt::format("the bucket has no object {}", name));
+        co_return Status(pb::NOT_FOUND, fmt::format("the bucket has no object {}", EscapeName(name)));
     }
     co_return client_.DescribeFailure(request, *response);
   }
@@ -219,6 +246,7 @@ class S3Backend final : public VolumeBackend {
   const std::filesystem::path root_directory_;
   const uint64_t fingerprint_;
   const S3Client client_;
+  std::unique_ptr<ObjectSource> site_objects_;
   ConcurrencyLimit polls_{kMaxPollCount};
   BlockingCalls calls_;  // Last, because its destructor waits for calls that use the other members.
 };
@@ -229,9 +257,12 @@ Result<std::unique_ptr<VolumeBackend>> CreateS3Backend(const NodeConfig& node, s
   const ArchiveBackendConfig& config = node.archive;
   const Result<S3Credentials> credentials = LoadS3Credentials(config.credentials_file, node.name);
   FIRN_RETURN_IF_ERROR(credentials);
-  const std::string settings =
-      fmt::format("{} {} {} {} {} {} {}", config.endpoint, config.region, config.bucket, config.storage_class,
-                  config.verify_by_download, credentials->access_key_id, credentials->secret_access_key);
+  Result<std::string> certificates = std::string();
+  if (!config.ca_file.empty()) certificates = ReadLocalFile(config.ca_file);
+  if (!certificates.ok()) return Status(pb::INVALID_ARGUMENT, "ca_file: " + certificates.status().message());
+  const std::string settings = fmt::format("{} {} {} {} {} {} {} {} {}", config.endpoint, config.region, config.bucket,
+                                           config.storage_class, config.verify_by_download, credentials->access_key_id,
+                                           credentials->secret_access_key, config.import_bucket, *certificates);
   // 32 bits show a change, and are too few to identify the secret.
   const uint64_t fingerprint = static_cast<uint32_t>(ComputeHash(settings)) | 1;
   return std::unique_ptr<VolumeBackend>(std::make_unique<S3Backend>(node, std::move(root_directory), fingerprint));

@@ -9,6 +9,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
+#include <absl/strings/str_replace.h>
 #include <curl/curl.h>
 #include <fmt/chrono.h>
 #include <openssl/evp.h>
@@ -16,6 +17,7 @@
 #include <boost/property_tree/xml_parser.hpp>
 
 #include "backend/s3_credentials.h"
+#include "common/checksum.h"
 #include "common/escape.h"
 #include "runtime/local_file.h"
 
@@ -84,6 +86,9 @@ std::string EncodePercent(const std::string& text) {
   return encoded.get();
 }
 
+// The slashes of a key stay, and are signed as they are.
+std::string EncodeKey(const std::string& key) { return absl::StrReplaceAll(EncodePercent(key), {{"%2F", "/"}}); }
+
 std::string FormatQuery(const S3Request& request) {
   std::string text;
   for (const auto& [key, value] : request.query)
@@ -122,6 +127,11 @@ struct Transfer {
 
   static size_t Write(char* data, size_t /*item_size*/, size_t size, Transfer* transfer) {
     curl_easy_getinfo(transfer->handle, CURLINFO_RESPONSE_CODE, &transfer->response.status);
+    if (transfer->request.hashes_output && transfer->response.status == 200) {
+      transfer->checksum.Update({data, size});
+      transfer->received_size += size;
+      return size;
+    }
     if (transfer->request.output_descriptor < 0 || transfer->response.status != 200) {
       transfer->response.body.append(data, size);
       return transfer->response.body.size() <= kMaxBodySize ? size : 0;
@@ -143,6 +153,7 @@ struct Transfer {
   S3Response response;
   uint64_t sent_size = 0;
   uint64_t received_size = 0;
+  FileChecksum checksum;
   Status write_error;
 };
 
@@ -156,6 +167,7 @@ void ConfigureTransfer(Transfer& transfer) {
   if (method == "HEAD") curl_easy_setopt(handle, CURLOPT_NOBODY, 1L);
   curl_easy_setopt(handle, CURLOPT_CUSTOMREQUEST, method.c_str());
   curl_easy_setopt(handle, CURLOPT_PROXY, "");
+  curl_easy_setopt(handle, CURLOPT_PATH_AS_IS, 1L);
   curl_easy_setopt(handle, CURLOPT_HTTP_VERSION, CURL_HTTP_VERSION_1_1);
   curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
   curl_easy_setopt(handle, CURLOPT_CONNECTTIMEOUT, kConnectTimeoutSeconds);
@@ -203,7 +215,7 @@ S3Client::S3Client(const NodeConfig& node)
 
 std::string S3Client::GetPath(const S3Request& request) const {
   return fmt::format("/{}{}{}", config_.bucket.empty() ? node_name_ : config_.bucket, request.key.empty() ? "" : "/",
-                     EncodePercent(request.key));
+                     EncodeKey(request.key));
 }
 
 // AWS Signature Version 4.
@@ -255,6 +267,10 @@ Result<S3Response> S3Client::SendOnce(const S3Request& request, const Cancellati
   std::array<char, CURL_ERROR_SIZE> error_text{};
   curl_easy_setopt(transfer.handle, CURLOPT_URL,
                    (request.query.empty() ? url : url + '?' + FormatQuery(request)).c_str());
+  if (!config_.ca_file.empty()) {
+    curl_easy_setopt(transfer.handle, CURLOPT_CAINFO, config_.ca_file.c_str());
+    curl_easy_setopt(transfer.handle, CURLOPT_CAPATH, nullptr);
+  }
   curl_easy_setopt(transfer.handle, CURLOPT_HTTPHEADER, header_list);
   curl_easy_setopt(transfer.handle, CURLOPT_ERRORBUFFER, error_text.data());
   curl_easy_setopt(transfer.handle, CURLOPT_TIMEOUT, static_cast<long>(config_.transfer_timeout / 1s));
@@ -262,9 +278,15 @@ Result<S3Response> S3Client::SendOnce(const S3Request& request, const Cancellati
   curl_easy_getinfo(transfer.handle, CURLINFO_RESPONSE_CODE, &transfer.response.status);
   curl_easy_setopt(transfer.handle, CURLOPT_ERRORBUFFER, nullptr);
   if (!transfer.write_error.ok()) return Status(pb::IO_ERROR, transfer.write_error.message());
+  transfer.response.output_size = transfer.received_size;
+  transfer.response.output_checksum = transfer.checksum.GetDigest();
   if (code == CURLE_OK) return std::move(transfer.response);
-  return Status(pb::UNAVAILABLE, fmt::format("{} {}: {}", request.method, url,
-                                             error_text[0] != '\0' ? error_text.data() : curl_easy_strerror(code)));
+  std::string message = error_text[0] != '\0' ? error_text.data() : curl_easy_strerror(code);
+  if (code == CURLE_PEER_FAILED_VERIFICATION) {
+    message += config_.ca_file.empty() ? "; for a site's own certificate authority, set ca_file"
+                                       : fmt::format("; ca_file is {}", config_.ca_file);
+  }
+  return Status(pb::UNAVAILABLE, fmt::format("{} {}: {}", request.method, url, message));
 }
 
 Result<S3Response> S3Client::Send(S3Request request, const CancellationFlag& is_cancelled) const {

@@ -31,12 +31,15 @@ struct S3Request {
   std::string body;
   std::optional<FileRange> source;  // Replaces `body`.
   int output_descriptor = -1;       // Takes the body of a response with status 200.
+  bool hashes_output = false;       // Such a body then only sets the response's `output_size` and `output_checksum`.
 };
 
 struct S3Response {
   long status = 0;
   std::map<std::string, std::string> headers;  // With lower-case names.
   std::string body;
+  uint64_t output_size = 0;
+  uint64_t output_checksum = 0;  // XXH3-64.
 
   std::string GetHeader(const std::string& name) const { return headers.contains(name) ? headers.at(name) : ""; }
   // The Code of an Error document, which may also come with status 200.

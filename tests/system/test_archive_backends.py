@@ -16,7 +16,7 @@ from support.backends import EXAMPLE_SCRIPT, attach_backend, set_backend_keys, w
 from support.errors import get_errno
 from support.files import KIB, MIB, assert_same_bytes, create_tree, make_content, write_file
 from support.marks import requires_root
-from support.s3 import SECRET_ACCESS_KEY
+from support.s3 import SECRET_ACCESS_KEY, create_certificate
 from support.waiting import call_within, wait_until
 from test_backup import create_backup, destroy_metadata, restore_backup
 
@@ -57,7 +57,9 @@ def test_file_is_stored_recalled_and_purged(cluster, backend):
     assert get_archive_status(cluster)["recalls_completed"] == 1
     cluster.assert_fsck_passes()
     (cluster.mounts[0] / "file").unlink()
-    wait_until(lambda: all(len(backend.list_objects(name)) == 1 for name in NODE_NAMES), "the removal", 60, 0.5)
+    # The identity and the ledger's one entry stay.
+    wait_until(lambda: all(len(backend.list_objects(name)) == 2 for name in NODE_NAMES), "the removal", 60, 0.5)
+    assert all("0000000000000001.ledger" in backend.list_objects(name) for name in NODE_NAMES)
 
 
 @on_each_backend
@@ -225,6 +227,90 @@ def test_slow_recalls_leave_space_for_archives(cluster, backend):
     assert cluster.wait_until_idle(120)["restores_completed"] == len(paths)
 
 
+@pytest.mark.cluster_options(archive_volume_size="1MiB")
+def test_overdue_downloads_yield_their_space_to_a_new_recall(cluster, backend):
+    mount = cluster.mounts[0]
+    cluster.stop_all()
+    set_backend_keys(cluster, recall_latency='"1s"')
+    cluster.start_all()
+    move_to_tmpfs(cluster, "archive-0", 32 * MIB)
+    paths = create_tree(cluster.mounts, "tree", 30, MIB)
+    cluster.archive_and_release(mount / "tree")
+    slow_objects = list_volume_objects(backend, "archive-0")
+    content = cluster.create_released_file("fast", MIB)
+    with backend.hold_downloads(*slow_objects):
+        cluster.kill(cluster.get_process("archive-1"))
+        cluster.run_firn("hsm", "restore", "-r", mount / "tree")
+        wait_until(lambda: get_archive_status(cluster)["pending_recalls"] >= len(paths), "the recalls")
+        assert_same_bytes(call_within(60, (mount / "fast").read_bytes), content)
+    assert cluster.wait_until_idle(120)["restores_completed"] == len(paths) + 1
+
+
+@pytest.mark.cluster_options(mounts=1)
+def test_listing_that_always_omits_volumes_hides_none_from_a_restore(cluster, backend):
+    create_backup(cluster)
+    content = cluster.create_released_file("file", FILE_SIZE)
+    with backend.list_only_the_identity():
+        cluster.kill(*(nodes := cluster.list_processes("archive")))
+        for node in nodes:
+            cluster.wipe(node)
+        cluster.start_all()
+        destroy_metadata(cluster)
+        assert restore_backup(cluster)[1]["adopted"] == 1
+        assert_same_bytes((cluster.mounts[0] / "file").read_bytes(), content)
+
+
+@pytest.mark.cluster_options(archive_drives=2, archive_seal_delay="1h")
+def test_release_waits_for_a_slow_stat_and_uses_no_earlier_answer(cluster, backend):
+    paths = [cluster.mounts[0] / name for name in ("first", "second", "third")]
+    contents = [write_file(path, FILE_SIZE) for path in paths]
+    cluster.run_firn("hsm", "archive", "--wait", *paths)
+    cluster.restart_all()
+    cluster.wait_until_stored()
+    cluster.run_firn("hsm", "release", paths[0])
+    with backend.delay_volume_stats():
+        cluster.run_firn("hsm", "release", paths[1])
+    cluster.assert_fsck_passes()  # No `stat` is running after it.
+    with backend.delay_volume_stats():
+        for name in NODE_NAMES:
+            backend.remove_object(name, *list_volume_objects(backend, name))
+        assert cluster.run_firn("hsm", "release", paths[2], check=False).returncode != 0
+    assert_same_bytes(paths[2].read_bytes(), contents[2])
+
+
+def test_lost_index_is_uploaded_again_without_a_recall(cluster, backend):
+    content = cluster.create_released_file("file", FILE_SIZE)
+    download_count = backend.count_volume_downloads()
+    index_name = list_volume_objects(backend, "archive-0")[0].replace(".volume", ".index")
+    backend.remove_object("archive-0", index_name)
+    wait_until(lambda: index_name in backend.list_objects("archive-0"), "the new index", 60, 0.25)
+    cluster.kill(first := cluster.get_process("archive-0"), cluster.get_process("archive-1"))
+    cluster.wipe(first)
+    cluster.start(first)
+    wait_until(lambda: get_archive_status(cluster)["copy_count"] == 1, "the catalog")
+    assert backend.count_volume_downloads() == download_count
+    assert_same_bytes(call_within(60, (cluster.mounts[0] / "file").read_bytes), content)
+
+
+@pytest.mark.cluster_options(archive_drives=2, archive_seal_delay="1h")
+def test_rolled_back_spool_does_not_shorten_an_object_without_an_index(cluster, backend):
+    contents = {"old": cluster.create_released_file("old", FILE_SIZE)}
+    snapshot = cluster.take_snapshot(cluster.get_process("archive-0"))
+    contents["new"] = cluster.create_released_file("new", FILE_SIZE)
+    cluster.restart_all()
+    cluster.wait_until_stored()
+    (volume_name,) = list_volume_objects(backend, "archive-0")
+    volume_path = backend.directory / "objects/archive-0" / volume_name
+    volume_content = volume_path.read_bytes()
+    cluster.kill(first := cluster.get_process("archive-0"), cluster.get_process("archive-1"))
+    volume_path.with_suffix(".index").unlink()
+    cluster.roll_back(first, snapshot)
+    cluster.start(first)
+    wait_until(volume_path.with_suffix(".index").exists, "the upload", 60)
+    assert_same_bytes(volume_path.read_bytes(), volume_content)
+    assert {name: call_within(60, (cluster.mounts[0] / name).read_bytes) for name in contents} == contents
+
+
 def test_nodes_restart_during_an_outage_and_refuse_another_store(cluster, backend):
     content = cluster.create_released_file("file", FILE_SIZE)
     with backend.fail_all_calls():
@@ -362,3 +448,29 @@ def test_wrong_s3_settings_fail_the_start_and_reveal_no_secret(cluster, backend)
     assert SECRET_ACCESS_KEY not in "".join(
         [*cluster.read_logs().values(), (cluster.directory / "firn.toml").read_text()]
     )
+
+
+@pytest.mark.parametrize("backend", ["minio-tls"], indirect=True)
+def test_tls_trusts_only_the_configured_authority(cluster, backend):
+    def get_start_error(*arguments):
+        result = cluster.run_firn("cluster", "up", "--dir", cluster.directory, *arguments, check=False)
+        assert result.returncode != 0
+        return result.stderr
+
+    content = cluster.create_released_file("file", FILE_SIZE)
+    cluster.stop_all()
+    other_host = backend.options["archive_s3_endpoint"].replace("127.0.0.1", "localhost")
+    assert "target host name 'localhost'" in get_start_error("--archive-s3-endpoint", other_host)
+    endpoint = ("--archive-s3-endpoint", backend.options["archive_s3_endpoint"])
+    other_authority = create_certificate(cluster.scratch_directory, "other")
+    error = get_start_error(*endpoint, "--archive-s3-ca", other_authority)
+    assert "SSL certificate problem" in error
+    assert f"ca_file is {other_authority}" in error
+    assert "No such file" in get_start_error("--archive-s3-ca", other_authority.with_name("absent"))
+    assert "error setting certificate file" in get_start_error("--archive-s3-ca", other_authority.with_suffix(".key"))
+    config = cluster.directory / "firn.toml"
+    config.write_text("".join(line for line in config.read_text().splitlines(True) if not line.startswith("ca_file")))
+    assert "for a site's own certificate authority, set ca_file" in get_start_error()
+    cluster.start_all()
+    assert_same_bytes((cluster.mounts[0] / "file").read_bytes(), content)
+    assert get_archive_status(cluster)["bad_copies_found"] == 0

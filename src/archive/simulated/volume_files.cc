@@ -33,6 +33,7 @@ VolumeFiles::VolumeFiles(Disk& disk, VolumeDirectoryOwner owner)
       repacking_space_guard_(disk, kRepackingReservePercent) {}
 
 std::string VolumeFiles::GetPath(uint64_t volume) const {
+  if (IsSiteVolume(volume)) return fmt::format("{}/{:016x}.object", kTransferDirectory, volume);
   return IsImportedVolume(volume) ? fmt::format("{}/{}", kImportDirectory, GetVolumeNumber(volume))
                                   : NumberedFiles::GetPath(volume);
 }
@@ -68,7 +69,7 @@ Task<Status> VolumeFiles::AddMarker() {
 
 Task<Status> VolumeFiles::CheckAfterFailure(VolumeId volume) {
   Close(volume);  // The descriptor may belong to a file system that has been mounted again since.
-  if (!IsImportedVolume(volume)) co_return co_await CheckMarker();
+  if (!IsImportedVolume(volume) || IsSiteVolume(volume)) co_return co_await CheckMarker();
   // Firn writes no marker there, so any file stands for one. The error makes the copies unreadable, and so rebuilds
   // them.
   const Result<std::vector<std::string>> names = co_await disk_.ListDirectory(kImportDirectory);

@@ -22,6 +22,8 @@ struct VolumeDirectoryOwner {
 class VolumeFiles final : public NumberedFiles {
  public:
   static constexpr const char* kRootDirectory = "volumes";
+  // Of a node with a back end, which empties it at each start. It also has the recalled site volumes.
+  static constexpr const char* kTransferDirectory = "volumes/transfers";
 
   VolumeFiles(Disk& disk, VolumeDirectoryOwner owner);
 

@@ -12,6 +12,7 @@ namespace {
 // Longer than the interval at which a shard asks about the volumes of its queued restores.
 constexpr Duration kMinIdleTime = 3s;
 constexpr uint64_t kSpoolShareDivisor = 4;
+constexpr Duration kStartPollInterval = 200ms;
 
 bool IsIdle(const LocalVolumes::Volume& volume, Duration min_idle_time) {
   return volume.reader_count == 0 && (!volume.last_use_time || GetNow() >= *volume.last_use_time + min_idle_time);
@@ -37,8 +38,8 @@ LocalVolumes::Volume& LocalVolumes::Add(VolumeId volume) {
 
 // A file that cannot be removed is found again at the next start.
 Task<> LocalVolumes::Evict(VolumeId volume) {
-  FIRN_CHECK(catalog_.FindVolume(volume).value_or(pb::VolumeRecord()).has_stored(), "volume {:#x} is not stored",
-             volume);
+  FIRN_CHECK(IsSiteVolume(volume) || catalog_.FindVolume(volume).value_or(pb::VolumeRecord()).has_stored(),
+             "volume {:#x} is not stored", volume);
   volumes_.erase(volume);
   for (const auto& [id, error] : co_await files_.Remove({volume}))
     spdlog::error("cannot remove the cached volume {:#x}: {}", id, error.ToString());
@@ -74,29 +75,33 @@ Task<Result<bool>> LocalVolumes::MakeSpace(uint64_t byte_count) {
     const Result<DiskSpace> space = co_await files_.GetSpace();
     FIRN_CO_RETURN_IF_ERROR(space);
     if (space->available_bytes >= reserved_bytes_ + byte_count) co_return true;
-    const VolumeId volume = FindIdleVolume(kMinIdleTime);
+    const VolumeId volume = FindIdleVolume();
     if (volume == 0) co_return false;
     co_await Evict(volume);
   }
 }
 
-Task<> LocalVolumes::WaitForSpace(uint64_t byte_count, Purpose purpose) {
+Task<> LocalVolumes::WaitForSpace(uint64_t byte_count, Purpose purpose, Function<bool()>& may_start) {
   while (true) {
+    while (!may_start()) co_await Sleep(kStartPollInterval);
     const Result<DiskSpace> space = co_await files_.GetSpace();
     const uint64_t capacity = space.ok() ? space->available_bytes + SumSizes(false) + SumSizes(true) : 0;
     const uint64_t spool_share =
         purpose == Purpose::kRecall && byte_count <= capacity / 2 ? capacity / kSpoolShareDivisor : 0;
     const Result<bool> has_space =
         co_await MakeSpace(byte_count + spool_share - std::min(spool_share, SumSizes(false)));
-    if (has_space.ok() && *has_space) co_return;
-    co_await Sleep(kBackgroundRetryDelay);
+    if (!has_space.ok() || !*has_space) {
+      co_await Sleep(kBackgroundRetryDelay);
+    } else if (may_start()) {
+      co_return;
+    }
   }
 }
 
-VolumeId LocalVolumes::FindIdleVolume(Duration min_idle_time) const {
+VolumeId LocalVolumes::FindIdleVolume() const {
   VolumeId oldest = 0;
   for (const auto& [id, volume] : volumes_) {
-    if (!volume.is_cached || !IsIdle(volume, min_idle_time)) continue;
+    if (!volume.is_cached || !IsIdle(volume, kMinIdleTime)) continue;
     if (oldest == 0 || volume.last_use_time < volumes_.at(oldest).last_use_time) oldest = id;
   }
   return oldest;
@@ -105,7 +110,13 @@ VolumeId LocalVolumes::FindIdleVolume(Duration min_idle_time) const {
 Task<> LocalVolumes::RunEviction() {
   while (true) {
     co_await Sleep(kBackgroundRetryDelay);
-    while (const VolumeId volume = FindIdleVolume(cache_duration_)) co_await Evict(volume);
+    for (auto next = volumes_.begin(); next != volumes_.end();) {
+      const VolumeId volume = next->first;
+      // A site volume has no other copy that a later restore could need.
+      if (next->second.is_cached && IsIdle(next->second, IsSiteVolume(volume) ? kMinIdleTime : cache_duration_))
+        co_await Evict(volume);
+      next = volumes_.upper_bound(volume);
+    }
   }
 }
 

@@ -22,6 +22,7 @@ class LocalVolumes {
     bool is_uploading = false;
     int reader_count = 0;
     std::optional<TimePoint> last_use_time;
+    std::optional<uint64_t> verified_checksum;  // Of a site volume, which is always a cached one.
   };
 
   LocalVolumes(VolumeDevice& files, Catalog& catalog, Duration cache_duration);
@@ -47,10 +48,12 @@ class LocalVolumes {
 
   enum class Purpose { kVerification, kRecall };
 
-  // Runs `download` once the disk has `byte_count` bytes for it. Concurrent recalls leave a part of it to the spool.
+  // Runs `download` once the disk has `byte_count` bytes for it and `may_start` holds. Concurrent recalls leave a part
+  // of the disk to the spool.
   template <typename T>
-  Task<T> RunWithSpace(uint64_t byte_count, Purpose purpose, Task<T> download) {
-    co_await WaitForSpace(byte_count, purpose);
+  Task<T> RunWithSpace(
+      uint64_t byte_count, Purpose purpose, Task<T> download, Function<bool()> may_start = [] { return true; }) {
+    co_await WaitForSpace(byte_count, purpose, may_start);
     reserved_bytes_ += byte_count;
     const absl::Cleanup release = [&] { reserved_bytes_ -= byte_count; };
     co_return co_await download;
@@ -59,9 +62,9 @@ class LocalVolumes {
  private:
   // Evicts idle volumes as needed.
   Task<Result<bool>> MakeSpace(uint64_t byte_count);
-  Task<> WaitForSpace(uint64_t byte_count, Purpose purpose);
-  // The least recently used cached volume that has been idle for `min_idle_time`, or 0.
-  VolumeId FindIdleVolume(Duration min_idle_time) const;
+  Task<> WaitForSpace(uint64_t byte_count, Purpose purpose, Function<bool()>& may_start);
+  // The least recently used cached volume that may be evicted for its space, or 0.
+  VolumeId FindIdleVolume() const;
   Task<> RunEviction();
 
   VolumeDevice& files_;

@@ -20,6 +20,8 @@ constexpr Duration kMaxRetryDelay = 10s;
 // A volume is unreadable once both are reached.
 constexpr int kMinMediumFailureCount = 3;
 constexpr Duration kMinMediumFailureTime = 30s;
+constexpr Duration kPreemptionInterval = 2 * kBackgroundRetryDelay;  // A recall looks for space twice in this time.
+constexpr int kMaxPreemptionCount = 16;
 
 Task<bool> HasDigest(std::optional<FileDigest> digest, const RemoteStore::Download& file) {
   co_return file.digest == digest;
@@ -27,16 +29,17 @@ Task<bool> HasDigest(std::optional<FileDigest> digest, const RemoteStore::Downlo
 
 }  // namespace
 
-RecallQueue::RecallQueue(RemoteStore& remote, TransferDirectory& transfers, LocalVolumes& local,
+RecallQueue::RecallQueue(RemoteStore& remote, SiteArchive& site, TransferDirectory& transfers, LocalVolumes& local,
                          VolumePresence& presence, Catalog& catalog, Duration recall_latency, Installer install)
     : remote_(remote),
+      site_(site),
       transfers_(transfers),
       local_(local),
       presence_(presence),
       catalog_(catalog),
       recall_latency_(recall_latency),
-      install_(std::move(install)),
-      downloads_(kMaxDownloadCount) {
+      install_(std::move(install)) {
+  tasks_.Spawn(RunPreemption());
   tasks_.Spawn(DropEndedRecalls());
   tasks_.Spawn(transfers_.RunCleanup());
 }
@@ -87,7 +90,7 @@ Task<> RecallQueue::RunRecall(VolumeId volume, Recall& recall) {
            (recall.medium_failure_count > 0 && !medium_errors_.contains(volume));
   };
   for (Duration delay = kForegroundRetryDelay; is_needed(); delay = std::min(2 * delay, kMaxRetryDelay)) {
-    const Status status = co_await RecallVolume(volume);
+    const Status status = co_await RecallVolume(volume, recall);
     if (status.ok()) break;
     if (recall.error.ok()) spdlog::error("cannot recall volume {:#x}: {}", volume, status.message());
     recall.error = Status(pb::UNAVAILABLE, fmt::format("cannot recall volume {}: {}", volume, status.message()));
@@ -96,7 +99,14 @@ Task<> RecallQueue::RunRecall(VolumeId volume, Recall& recall) {
   recall_ended_.NotifyAll();
 }
 
-Task<Status> RecallQueue::RecallVolume(VolumeId volume) {
+Task<Status> RecallQueue::RecallVolume(VolumeId volume, Recall& recall) {
+  if (IsSiteVolume(volume)) {
+    const std::optional<CatalogEntry> copy = site_.FindCopy(volume);
+    if (!copy) co_return Status();
+    if (const Status status = co_await site_.Prepare(copy->record); status.code() != pb::NOT_FOUND)
+      FIRN_CO_RETURN_IF_ERROR(status);
+    co_return co_await RunDownload(recall, copy->record.size(), [&] { return DownloadSiteVolume(copy->record); });
+  }
   const pb::VolumeRecord record = catalog_.FindVolume(volume).value_or(pb::VolumeRecord());
   const std::optional<pb::StoredVolume> stored = record.has_stored() ? std::optional(record.stored()) : std::nullopt;
   const std::string name = GetVolumeObjectName(volume);
@@ -105,15 +115,95 @@ Task<Status> RecallQueue::RecallVolume(VolumeId volume) {
   FIRN_CO_RETURN_IF_ERROR(size);
   if (const Status status = co_await remote_.GetBackend().Prepare(name); status.code() != pb::NOT_FOUND)
     FIRN_CO_RETURN_IF_ERROR(status);
-  co_return co_await downloads_.Run(
-      local_.RunWithSpace(*size, LocalVolumes::Purpose::kRecall, DownloadVolume(volume, stored)));
+  co_return co_await RunDownload(recall, *size, [&] { return DownloadVolume(volume, stored); });
+}
+
+Task<Status> RecallQueue::RunDownload(Recall& recall, uint64_t byte_count, Function<Task<Status>()> download) {
+  for (;; ++recall.preemption_count) {
+    recall.download_result = {};
+    TaskScope scope;
+    scope.Spawn(WaitAndDownload(recall, byte_count, download()));
+    if (std::optional<Status> status = co_await recall.download_result.Take()) co_return *std::move(status);
+  }
+}
+
+Task<> RecallQueue::WaitAndDownload(Recall& recall, uint64_t byte_count, Task<Status> download) {
+  recall.is_waiting_to_download = true;
+  const auto may_start = [&] {
+    return download_count_ < kMaxDownloadCount && (recall.preemption_count == 0 || GetNow() >= resumption_time_);
+  };
+  recall.download_result.Set(co_await local_.RunWithSpace(byte_count, LocalVolumes::Purpose::kRecall,
+                                                          CountDownload(recall, std::move(download)), may_start));
+}
+
+Task<Status> RecallQueue::CountDownload(Recall& recall, Task<Status> download) {
+  recall.is_waiting_to_download = false;
+  ++download_count_;
+  const absl::Cleanup finish = [this] { --download_count_; };
+  co_return co_await download;
+}
+
+DownloadObserver RecallQueue::MakeObserver(VolumeId volume) {
+  return [&recall = recalls_.at(volume)](const std::string& path) {
+    recall.download_path = path;
+    recall.download_start_time = GetNow();
+  };
+}
+
+// The youngest downloads go first, because they lose the least. Each preemption doubles the time for which a download
+// is safe from the next, so each one ends.
+Task<> RecallQueue::RunPreemption() {
+  while (true) {
+    co_await Sleep(kPreemptionInterval);
+    int waiting_count = 0;
+    std::multimap<TimePoint, VolumeId, std::greater<>> overdue_volumes;
+    for (const auto& [volume, recall] : recalls_) {
+      if (recall.is_waiting_to_download && recall.preemption_count == 0 && !recall.is_background) ++waiting_count;
+      if (recall.download_path.empty() || recall.preemption_count >= kMaxPreemptionCount) continue;
+      if ((GetNow() - recall.download_start_time) / (1 << recall.preemption_count) >=
+          std::max(recall_latency_, kPreemptionInterval))
+        overdue_volumes.emplace(recall.download_start_time, volume);
+    }
+    for (const auto& [start_time, volume] : overdue_volumes) {
+      if (waiting_count > 0 && co_await PreemptIfEmpty(volume)) --waiting_count;
+    }
+  }
+}
+
+Task<bool> RecallQueue::PreemptIfEmpty(VolumeId volume) {
+  const auto get_path = [&] { return recalls_.contains(volume) ? recalls_.at(volume).download_path : ""; };
+  const std::string path = get_path();
+  if (path.empty()) co_return false;
+  const Result<std::shared_ptr<File>> file = co_await transfers_.GetDisk().OpenFile(path, Disk::OpenMode::kReadOnly);
+  Result<uint64_t> size = uint64_t{0};
+  if (file.ok()) size = co_await (*file)->GetSize();
+  if (!size.ok() || *size > 0 || get_path() != path) co_return false;
+  Recall& recall = recalls_.at(volume);
+  recall.download_path.clear();
+  recall.download_result.Set(std::nullopt);
+  resumption_time_ = GetNow() + kPreemptionInterval;
+  co_return true;
+}
+
+Task<Status> RecallQueue::DownloadSiteVolume(pb::CopyRecord copy) {
+  const VolumeId volume = copy.volume();
+  const Result<RemoteStore::Download> download = co_await site_.Download(std::move(copy), MakeObserver(volume));
+  recalls_.at(volume).download_path.clear();
+  if (download.code() == pb::CORRUPTED) co_return Status();
+  FIRN_CO_RETURN_IF_ERROR(download);
+  FIRN_CO_RETURN_IF_ERROR(co_await install_(volume, download->path));
+  LocalVolumes::Volume& state = AddLocalVolume(volume, download->digest.size);
+  state.is_cached = true;
+  state.verified_checksum = download->digest.checksum;
+  co_return Status();
 }
 
 Task<Status> RecallQueue::DownloadVolume(VolumeId volume, std::optional<pb::StoredVolume> stored) {
   const std::optional<FileDigest> expected_digest =
       stored ? std::optional(FileDigest{stored->size(), stored->checksum()}) : std::nullopt;
-  const Result<RemoteStore::Download> download =
-      co_await remote_.DownloadObject(GetVolumeObjectName(volume), std::bind_front(&HasDigest, expected_digest));
+  const Result<RemoteStore::Download> download = co_await remote_.DownloadObject(
+      GetVolumeObjectName(volume), std::bind_front(&HasDigest, expected_digest), MakeObserver(volume));
+  recalls_.at(volume).download_path.clear();
   if (download.ok() || download.code() == pb::NOT_FOUND) {
     medium_errors_.erase(volume);
     recalls_.at(volume).medium_failure_count = 0;
@@ -136,13 +226,17 @@ Task<Status> RecallQueue::DownloadVolume(VolumeId volume, std::optional<pb::Stor
     stored->set_verification_time(download->digest == expected_digest ? GetWallTime() : 0);
     catalog_.SetStoredVolume(volume, stored);
   }
+  AddLocalVolume(volume, download->digest.size).is_cached = stored.has_value();
+  co_return Status();
+}
+
+LocalVolumes::Volume& RecallQueue::AddLocalVolume(VolumeId volume, uint64_t size) {
   LocalVolumes::Volume& state = local_.Add(volume);
-  state.size = download->digest.size;
-  state.is_cached = stored.has_value();
+  state.size = std::max(state.size, size);
   state.may_be_remote = true;
   state.last_use_time = GetNow() + (recalls_.at(volume).is_background ? kBackgroundGraceTime : 0s);
   ++completed_count_;
-  co_return Status();
+  return state;
 }
 
 Task<> RecallQueue::RecordFailedDownload(VolumeId volume, Status error) {

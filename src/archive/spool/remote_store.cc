@@ -16,6 +16,7 @@ namespace {
 
 constexpr std::string_view kVolumeSuffix = ".volume";
 constexpr std::string_view kIndexSuffix = ".index";
+constexpr std::string_view kLedgerSuffix = ".ledger";
 // The owner is in the name, so that a check needs no `get`, which may wait for a tape.
 constexpr std::string_view kIdentityPrefix = "owner-";
 constexpr size_t kIdLength = 16;
@@ -36,6 +37,7 @@ std::optional<VolumeId> ParseName(std::string_view name, std::string_view suffix
 
 std::string GetVolumeObjectName(VolumeId volume) { return fmt::format("{:016x}{}", volume, kVolumeSuffix); }
 std::string GetIndexObjectName(VolumeId volume) { return fmt::format("{:016x}{}", volume, kIndexSuffix); }
+std::string GetLedgerObjectName(uint64_t entry_number) { return fmt::format("{:016x}{}", entry_number, kLedgerSuffix); }
 
 RemoteStore::RemoteStore(std::unique_ptr<VolumeBackend> backend, TransferDirectory& transfers, const std::string& owner)
     : backend_(std::move(backend)),
@@ -79,6 +81,7 @@ Task<Result<RemoteStore::Listing>> RemoteStore::List() {
   FIRN_CO_RETURN_IF_ERROR(MakeUnavailable(co_await backend_->List([&](std::string_view name) {
     if (const std::optional<VolumeId> volume = ParseName(name, kVolumeSuffix)) listing.volumes.push_back(*volume);
     if (const std::optional<VolumeId> volume = ParseName(name, kIndexSuffix)) listing.indexes.push_back(*volume);
+    listing.ledger_entry_count = std::max(listing.ledger_entry_count, ParseName(name, kLedgerSuffix).value_or(0));
     has_identity |= name == identity_name_;
     if (name.starts_with(kIdentityPrefix) && !name.starts_with(identity_name_ + '.') && name != identity_name_)
       other_owner = name;
@@ -145,8 +148,7 @@ Task<Status> RemoteStore::Verify(std::string name, FileDigest digest) {
   co_return *size == digest.size ? Status() : MakeUnavailable(fmt::format("{} has vanished after its upload", name));
 }
 
-Task<Result<RemoteStore::Download>> RemoteStore::DownloadOnce(std::string name) {
-  const std::string path = transfers_.MakePath();
+Task<Result<RemoteStore::Download>> RemoteStore::DownloadOnce(std::string name, std::string path) {
   const std::shared_ptr<void> guard = transfers_.GuardFile(path);
   const Status status = co_await backend_->Get(std::move(name), path);
   const Result<FileDigest> digest =
@@ -157,16 +159,20 @@ Task<Result<RemoteStore::Download>> RemoteStore::DownloadOnce(std::string name) 
 }
 
 Task<Result<FileDigest>> RemoteStore::DownloadDigest(std::string name) {
-  const Result<Download> download = co_await DownloadOnce(std::move(name));
+  if (backend_->ComputesDigests()) co_return co_await backend_->ComputeDigest(std::move(name));
+  const Result<Download> download = co_await DownloadOnce(std::move(name), transfers_.MakePath());
   FIRN_CO_RETURN_IF_ERROR(download);
   co_await transfers_.RemoveFile(download->path);
   co_return download->digest;
 }
 
 Task<Result<RemoteStore::Download>> RemoteStore::DownloadObject(std::string name,
-                                                                Function<Task<bool>(const Download&)> is_expected) {
+                                                                Function<Task<bool>(const Download&)> is_expected,
+                                                                DownloadObserver observer) {
   for (std::optional<FileDigest> previous_digest;;) {
-    Result<Download> download = co_await DownloadOnce(name);
+    const std::string path = transfers_.MakePath();
+    observer(path);
+    Result<Download> download = co_await DownloadOnce(name, path);
     if (!download.ok()) {
       // A site's `get` need not tell an absent object from another failure.
       const Result<uint64_t> size = co_await GetSize(name, std::nullopt);

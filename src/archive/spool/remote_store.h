@@ -13,16 +13,18 @@ namespace firn {
 
 std::string GetVolumeObjectName(VolumeId volume);
 std::string GetIndexObjectName(VolumeId volume);
+std::string GetLedgerObjectName(uint64_t entry_number);
 
 // One node's objects in a back end, which it does not trust. An absence, a size or bytes other than the expected ones
 // count only if the back end repeats them, and shows the node's identity object before and after. Each error is
 // UNAVAILABLE unless stated.
 class RemoteStore {
  public:
-  // Both are sorted.
+  // The vectors are sorted.
   struct Listing {
     std::vector<VolumeId> volumes;
     std::vector<VolumeId> indexes;
+    uint64_t ledger_entry_count = 0;  // The highest listed number of an entry.
   };
   struct Download {
     std::string path;  // In the transfer directory. The caller removes or renames it.
@@ -50,12 +52,14 @@ class RemoteStore {
   Task<Status> Upload(std::string path, FileDigest digest, std::string name, VolumeBackend::ObjectKind kind);
   Task<Status> Verify(std::string name, FileDigest digest);
   // Accepts at once a file for which `is_expected` holds. Fails with NOT_FOUND if the object is absent.
-  Task<Result<Download>> DownloadObject(std::string name, Function<Task<bool>(const Download&)> is_expected);
+  Task<Result<Download>> DownloadObject(
+      std::string name, Function<Task<bool>(const Download&)> is_expected,
+      DownloadObserver observer = [](const std::string&) {});
   Task<Status> RemoveVolume(VolumeId volume);
 
  private:
   Task<Status> PutIdentity();
-  Task<Result<Download>> DownloadOnce(std::string name);
+  Task<Result<Download>> DownloadOnce(std::string name, std::string path);
   Task<Result<FileDigest>> DownloadDigest(std::string name);
   Task<Status> ConfirmDownload(std::string name, FileDigest digest);
 

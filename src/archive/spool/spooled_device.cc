@@ -53,6 +53,12 @@ class SpooledDevice::Drive final : public DriveHandle {
     const VolumeId volume = GetVolume();
     if (ranges.empty()) co_return co_await drive_->Read({});
     FIRN_CO_RETURN_IF_ERROR(device_.RequireOnline(volume));
+    if (IsSiteVolume(volume) && device_.local_.Find(volume) == nullptr) {
+      // Such a volume is online only if it is lost, or has no bytes to read.
+      const Status loss = device_.site_.GetRecentLoss(volume);
+      if (loss.ok() && ranges.front().copy_size > 0) co_return MakeOfflineError(volume);
+      co_return std::vector(ranges.size(), loss.ok() ? Result<std::string>(std::string()) : loss);
+    }
     Result<std::vector<Result<std::string>>> results = co_await drive_->Read(ranges);
     FIRN_CO_RETURN_IF_ERROR(results);
     if (std::ranges::all_of(*results, &Result<std::string>::ok)) co_return results;
@@ -61,8 +67,9 @@ class SpooledDevice::Drive final : public DriveHandle {
     const uint64_t stored_size =
         record.stored().has_damaged_size() ? record.stored().damaged_size() : record.stored().size();
     for (size_t index = 0; index < ranges.size(); ++index) {
-      if ((*results)[index].ok() || !record.has_stored() || ranges[index].offset + ranges[index].length > stored_size)
-        continue;
+      const bool is_in_backend =
+          IsSiteVolume(volume) || (record.has_stored() && ranges[index].offset + ranges[index].length <= stored_size);
+      if ((*results)[index].ok() || !is_in_backend) continue;
       const LocalVolumes::Volume* local = device_.local_.Find(volume);
       if (local != nullptr && local->is_cached) co_await device_.local_.Evict(volume);
       co_return MakeOfflineError(volume);
@@ -114,13 +121,13 @@ SpooledDevice::SpooledDevice(const Environment& environment, Catalog& catalog, V
     : drive_config_(RemoveDriveDelays(environment.config)),
       disk_(*environment.disk),
       catalog_(catalog),
-      transfers_(disk_, fmt::format("{}/transfers", VolumeFiles::kRootDirectory)),
-      names_(disk_, VolumeFiles::kRootDirectory),
+      transfers_(disk_, VolumeFiles::kTransferDirectory),
+      names_(disk_, {}),
       remote_(std::move(backend), transfers_, owner.name),
       files_(CreateSimulatedLibrary(drive_config_, firn::GetDriveCount(drive_config_, environment.node), disk_,
                                     std::move(owner))),
       local_(*files_, catalog, FindNode(drive_config_, environment.node)->archive.cache_duration),
-      recalls_(remote_, transfers_, local_, presence_, catalog,
+      recalls_(remote_, site_, transfers_, local_, presence_, catalog,
                FindNode(drive_config_, environment.node)->archive.recall_latency,
                std::bind_front(&SpooledDevice::InstallVolume, this)),
       removals_(kMaxConcurrentRemovalCount) {}
@@ -174,18 +181,22 @@ Task<Result<std::vector<VolumeId>>> SpooledDevice::ListVolumes() {
   const TimePoint start = GetNow();
   // If the catalog may be empty or old, an absence from the listing must repeat like any other.
   for (int count = 0; count < 2; ++count) {
-    const Result<RemoteStore::Listing> listing = co_await remote_.List();
+    Result<RemoteStore::Listing> listing = co_await remote_.List();
     FIRN_CO_RETURN_IF_ERROR(listing);
+    std::set<VolumeId> spooled_volumes;
+    for (const auto& [volume, state] : local_.GetAll()) {
+      if (count == 0 && !state.is_cached && state.may_be_remote) spooled_volumes.insert(volume);
+    }
+    FIRN_CO_RETURN_IF_ERROR(co_await ledger_.CompleteListing(*listing, std::move(spooled_volumes)));
     co_await AddUnrecoveredVolumes(*listing, [this](VolumeId volume) { return !GetRecord(volume).has_stored(); });
     if (unrecovered_volumes_.empty() && catalog_.HasStoredVolumes()) break;
     if (count > 0) std::ignore = co_await presence_.CheckAllVolumes(listing, start);  // For HasVolume.
   }
-  // The disk has the whole of a volume whose upload has not ended.
-  std::erase_if(unrecovered_volumes_,
-                [this](const auto& item) { return !item.second && local_.Find(item.first) != nullptr; });
   is_backend_listed_ = true;
   std::set<VolumeId> volumes;
-  for (const auto& [volume, state] : local_.GetAll()) volumes.insert(volume);
+  for (const auto& [volume, state] : local_.GetAll()) {
+    if (!IsSiteVolume(volume)) volumes.insert(volume);
+  }
   for (const auto& [volume, has_index] : unrecovered_volumes_) volumes.insert(volume);
   co_return std::vector(volumes.begin(), volumes.end());
 }
@@ -237,17 +248,23 @@ Task<Result<bool>> SpooledDevice::ReadIndex(VolumeId volume, IndexVisitor visito
     spdlog::warn("volume {:#x} has no index that matches it, and is scanned instead", volume);
     unrecovered_volumes_.at(volume) = false;
   }
-  if (local_.Find(volume) == nullptr) {
-    const Result<uint64_t> size = co_await remote_.GetSize(GetVolumeObjectName(volume), std::nullopt);
-    FIRN_CO_RETURN_IF_ERROR(size);
-    if (*size > 0 && local_.Find(volume) == nullptr) recalls_.Start(volume, /*is_background=*/true);
-    if (*size > 0) co_return MakeOfflineError(volume);
+  // A local file that is shorter than its object may be from a disk that was rolled back.
+  const auto get_local_size = [&] { return local_.Find(volume) != nullptr ? local_.Find(volume)->size : 0; };
+  const Result<uint64_t> size = co_await remote_.GetSize(GetVolumeObjectName(volume), std::nullopt);
+  FIRN_CO_RETURN_IF_ERROR(size);
+  if (*size > get_local_size()) {
+    recalls_.Start(volume, /*is_background=*/true);
+    co_return MakeOfflineError(volume);
   }
   unrecovered_volumes_.erase(volume);
   co_return false;
 }
 
 Task<Result<uint64_t>> SpooledDevice::GetSize(VolumeId volume) {
+  if (IsSiteVolume(volume)) {
+    const std::optional<CatalogEntry> copy = site_.FindCopy(volume);
+    co_return copy && !copy->record.is_bad() ? copy->record.size() : 0;
+  }
   if (IsImportedVolume(volume)) co_return co_await files_->GetSize(volume);
   if (!GetRecord(volume).has_stored()) {
     if (unrecovered_volumes_.contains(volume)) co_return MakeOfflineError(volume);
@@ -268,11 +285,15 @@ Task<Status> SpooledDevice::RefreshSizes() {
   const Result<RemoteStore::Listing> listing = co_await remote_.List();
   // The listings at the start may have been incomplete, or those of a bare mount point.
   if (listing.ok() && is_backend_listed_) {
-    co_await AddUnrecoveredVolumes(*listing, [this](VolumeId volume) {
+    std::optional<RemoteStore::Listing> completed_listing;
+    if (ledger_.HasUnprobedBlocks())
+      FIRN_CO_RETURN_IF_ERROR(co_await ledger_.CompleteListing(completed_listing.emplace(*listing), {}));
+    co_await AddUnrecoveredVolumes(completed_listing ? *completed_listing : *listing, [this](VolumeId volume) {
       if (local_.Find(volume) != nullptr || removed_volumes_.contains(volume)) return false;
       const std::optional<pb::VolumeRecord> record = catalog_.FindVolume(volume);
       return !record || (!record->has_stored() && record->copy_count() > 0);
     });
+    if (unrecovered_volumes_.empty()) ledger_.RecordProgress();
   }
   co_return co_await presence_.CheckAllVolumes(listing, start);
 }
@@ -315,6 +336,7 @@ pb::RecallState SpooledDevice::GetRecallState(VolumeId volume) {
     local->last_use_time = GetNow();
     return pb::RECALL_ONLINE;
   }
+  if (IsSiteVolume(volume)) return GetSiteRecallState(volume);
   if (IsImportedVolume(volume)) return pb::RECALL_ONLINE;
   const pb::VolumeRecord record = GetRecord(volume);
   if (!is_disk_listed_) return pb::RECALL_OVERDUE;
@@ -324,12 +346,36 @@ pb::RecallState SpooledDevice::GetRecallState(VolumeId volume) {
   return is_lost || record.copy_count() == 0 ? pb::RECALL_ONLINE : recalls_.GetState(volume);
 }
 
+// The shard answers OVERDUE for an unknown volume with its object.
+pb::RecallState SpooledDevice::GetSiteRecallState(VolumeId volume) {
+  const std::optional<CatalogEntry> copy = site_.FindCopy(volume);
+  if (!copy) {
+    const ObjectId id{.fid = GetSiteVolumeFid(volume)};
+    return catalog_.FindCopy(id) || catalog_.IsPurged(id) ? pb::RECALL_ONLINE : pb::RECALL_OVERDUE;
+  }
+  return copy->record.size() == 0 || !site_.GetRecentLoss(volume).ok() ? pb::RECALL_ONLINE : recalls_.GetState(volume);
+}
+
 void SpooledDevice::StartRecall(VolumeId volume, bool is_background) {
-  if (is_disk_listed_ && GetRecord(volume).has_stored() && GetRecallState(volume) != pb::RECALL_ONLINE)
+  if (is_disk_listed_ && (IsSiteVolume(volume) || GetRecord(volume).has_stored()) &&
+      GetRecallState(volume) != pb::RECALL_ONLINE)
     recalls_.Start(volume, is_background);
 }
 
+std::optional<uint64_t> SpooledDevice::FindVerifiedChecksum(VolumeId volume) {
+  const LocalVolumes::Volume* local = local_.Find(volume);
+  return local != nullptr ? local->verified_checksum : std::nullopt;
+}
+
 Task<Status> SpooledDevice::InstallVolume(VolumeId volume, std::string path) {
+  if (IsSiteVolume(volume)) co_return co_await disk_.RenameFile(std::move(path), GetPath(volume));
+  // A spooled file keeps the copies that have been read back from it, in case the object is a damaged upload.
+  if (const LocalVolumes::Volume* local = local_.Find(volume); local != nullptr && !local->is_cached) {
+    const Status status =
+        co_await CopyFileTail(disk_, path, GetPath(volume), std::min(local->size, GetRecord(volume).size()));
+    co_await transfers_.RemoveFile(std::move(path));
+    co_return status;
+  }
   const Result<std::shared_ptr<File>> file = co_await disk_.OpenFile(path, Disk::OpenMode::kExisting);
   FIRN_CO_RETURN_IF_ERROR(file);
   FIRN_CO_RETURN_IF_ERROR(co_await (*file)->Sync());
@@ -343,6 +389,7 @@ bool SpooledDevice::MayRemove(VolumeId volume) {
   const LocalVolumes::Volume* local = local_.Find(volume);
   if (!is_backend_listed_ || unrecovered_volumes_.contains(volume) || (local != nullptr && local->is_uploading))
     return false;
+  if (presence_.GetUnindexedVolumes().contains(volume)) return false;  // Its index may be uploading.
   const pb::VolumeRecord record = GetRecord(volume);
   if (!record.has_stored() || record.repack_reason() == pb::REPACK_NONE) return true;
   const uint64_t barrier = removal_barriers_.try_emplace(volume, local_.GetNextSequence()).first->second;

@@ -5,6 +5,7 @@
 
 #include "archive/simulated/volume_files.h"
 #include "archive/spool/recall_queue.h"
+#include "archive/spool/volume_ledger.h"
 #include "cluster/service.h"
 
 namespace firn {
@@ -24,6 +25,9 @@ class SpooledDevice final : public VolumeDevice {
   TransferDirectory& GetTransfers() { return transfers_; }
   RemoteStore& GetRemoteStore() { return remote_; }
   LocalVolumes& GetLocalVolumes() { return local_; }
+  VolumePresence& GetPresence() { return presence_; }
+  VolumeLedger& GetLedger() { return ledger_; }
+  SiteArchive& GetSiteArchive() { return site_; }
   std::string GetPath(VolumeId volume) const { return names_.GetPath(volume); }
 
   size_t GetDriveCount() const override { return files_->GetDriveCount(); }
@@ -45,11 +49,13 @@ class SpooledDevice final : public VolumeDevice {
   Task<std::map<VolumeId, Status>> Remove(std::vector<VolumeId> volumes) override;
   void Seal(VolumeId volume) override { files_->Seal(volume); }
 
-  Task<std::map<VolumeId, Status>> ConfirmVolumes(std::set<VolumeId> volumes) override {
-    return presence_.ConfirmVolumes(std::move(volumes));
+  Task<std::map<VolumeId, Status>> ConfirmVolumes(std::set<VolumeId> volumes,
+                                                  std::optional<TimePoint> min_query_time) override {
+    return presence_.ConfirmVolumes(std::move(volumes), min_query_time);
   }
   pb::RecallState GetRecallState(VolumeId volume) override;
   void StartRecall(VolumeId volume, bool is_background) override;
+  std::optional<uint64_t> FindVerifiedChecksum(VolumeId volume) override;
   bool MayRemove(VolumeId volume) override;
   bool IsUnrecovered(VolumeId volume) const override;
   std::vector<VolumeId> ListUnrecoveredVolumes() const override;
@@ -66,6 +72,7 @@ class SpooledDevice final : public VolumeDevice {
   // Returns false if the back end does not have the volume that the index at `path` describes, and the disk has a file.
   Task<Result<bool>> ApplyIndex(VolumeId volume, std::string path, const pb::StoredVolume& stored,
                                 IndexVisitor& visitor);
+  pb::RecallState GetSiteRecallState(VolumeId volume);
   Task<Status> InstallVolume(VolumeId volume, std::string path);
   Task<Status> AdmitBlocks(const std::vector<DriveHandle::Block>& blocks);
 
@@ -73,8 +80,10 @@ class SpooledDevice final : public VolumeDevice {
   Disk& disk_;
   Catalog& catalog_;
   TransferDirectory transfers_;
-  NumberedFiles names_;
+  VolumeFiles names_;  // Only for paths.
   RemoteStore remote_;
+  VolumeLedger ledger_{remote_, transfers_, catalog_};
+  SiteArchive site_{remote_.GetBackend(), transfers_, catalog_};
   std::unique_ptr<VolumeDevice> files_;
   LocalVolumes local_;
   VolumePresence presence_{remote_, local_, catalog_};

@@ -15,7 +15,7 @@ constexpr Duration kCleanupDelay = 2s;  // A cancelled call of the back end may 
 
 }  // namespace
 
-Task<Result<FileDigest>> ComputeFileDigest(Disk& disk, std::string path) {
+Task<Result<FileDigest>> ComputeFileDigest(Disk& disk, std::string path, Function<void(std::string_view)> visitor) {
   const Result<std::shared_ptr<File>> file = co_await disk.OpenFile(std::move(path), Disk::OpenMode::kReadOnly);
   if (!file.ok()) co_return Status(pb::IO_ERROR, file.status().message());
   FileChecksum checksum;
@@ -23,8 +23,24 @@ Task<Result<FileDigest>> ComputeFileDigest(Disk& disk, std::string path) {
     const Result<std::string> piece = co_await (*file)->Read(size, kPieceSize);
     FIRN_CO_RETURN_IF_ERROR(piece);
     checksum.Update(*piece);
+    visitor(*piece);
     size += piece->size();
     if (piece->size() < kPieceSize) co_return FileDigest{size, checksum.GetDigest()};
+  }
+}
+
+Task<Status> CopyFileTail(Disk& disk, std::string source_path, std::string target_path, uint64_t offset) {
+  const Result<std::shared_ptr<File>> source =
+      co_await disk.OpenFile(std::move(source_path), Disk::OpenMode::kReadOnly);
+  FIRN_CO_RETURN_IF_ERROR(source);
+  const Result<std::shared_ptr<File>> target =
+      co_await disk.OpenFile(std::move(target_path), Disk::OpenMode::kExisting);
+  FIRN_CO_RETURN_IF_ERROR(target);
+  for (;; offset += kPieceSize) {
+    Result<std::string> piece = co_await (*source)->Read(offset, kPieceSize);
+    FIRN_CO_RETURN_IF_ERROR(piece);
+    if (piece->empty()) co_return co_await (*target)->Sync();
+    FIRN_CO_RETURN_IF_ERROR(co_await (*target)->Write(offset, *std::move(piece)));
   }
 }
 

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "common/function.h"
 #include "io/disk.h"
 
 namespace firn {
@@ -15,8 +16,15 @@ struct FileDigest {
   bool operator==(const FileDigest&) const = default;
 };
 
-// Reads the file in pieces of a few MiB.
-Task<Result<FileDigest>> ComputeFileDigest(Disk& disk, std::string path);
+// Reads the file in pieces of a few MiB, which `visitor` sees in order.
+Task<Result<FileDigest>> ComputeFileDigest(
+    Disk& disk, std::string path, Function<void(std::string_view)> visitor = [](std::string_view) {});
+
+// Copies the bytes from `offset` on to the same offsets of `target_path`, and syncs that file.
+Task<Status> CopyFileTail(Disk& disk, std::string source_path, std::string target_path, uint64_t offset);
+
+// Is told the path of each attempt of a download, before the back end is called.
+using DownloadObserver = Function<void(const std::string& path)>;
 
 // The temporary files of uploads and downloads.
 class TransferDirectory {

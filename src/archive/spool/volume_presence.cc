@@ -14,6 +14,7 @@ constexpr Duration kPagePause = 100us;
 constexpr int kSampleSize = 16;  // A listing has no sizes, so each check asks for those of the next few volumes.
 constexpr Duration kAnswerTimeout = 500ms;  // Below the timeouts of the shards' confirmations.
 constexpr Duration kMaxAnswerAge = 2min;
+constexpr Duration kSlowQueryDuration = 4s;  // Below the time for which a release waits.
 
 bool IsRecent(std::optional<TimePoint> time) { return time && GetNow() < *time + kMaxAnswerAge; }
 
@@ -48,6 +49,9 @@ Task<Status> VolumePresence::CompareListing(const RemoteStore::Listing& listing)
       }
       if (is_sampled || (is_listed ? record.stored().has_damaged_size() : !is_known_lost))
         queries.push_back(calls_.Run(QuerySize(volume)));
+      if (!record.stored().has_damaged_size() && !unindexed_volumes_.contains(volume) &&
+          !std::ranges::binary_search(listing.indexes, volume))
+        queries.push_back(calls_.Run(QueryIndex(volume)));
     }
     for (const Status& status : co_await WhenAll(std::move(queries))) {
       if (error.ok()) error = status;
@@ -90,6 +94,12 @@ Task<Status> VolumePresence::QuerySize(VolumeId volume) {
   co_return Status();
 }
 
+Task<Status> VolumePresence::QueryIndex(VolumeId volume) {
+  const Result<uint64_t> size = co_await remote_.GetSize(GetIndexObjectName(volume), std::nullopt);
+  if (size.ok() && *size == 0) unindexed_volumes_.insert(volume);
+  co_return size.status();
+}
+
 void VolumePresence::RecordSize(VolumeId volume, uint64_t size) {
   const pb::VolumeRecord record = catalog_.FindVolume(volume).value_or(pb::VolumeRecord());
   pb::StoredVolume stored = record.stored();
@@ -106,24 +116,38 @@ void VolumePresence::RecordSize(VolumeId volume, uint64_t size) {
   catalog_.SetStoredVolume(volume, stored);
 }
 
-Task<std::map<VolumeId, Status>> VolumePresence::ConfirmVolumes(std::set<VolumeId> volumes) {
+// A query that outlasts a release serves the one during which it ends. A query of that release would be as old.
+bool VolumePresence::IsAnsweredSince(const Query& query, TimePoint time) {
+  if (!query.answer_time) return false;
+  const bool was_slow = *query.answer_time - query.answered_query_time >= kSlowQueryDuration;
+  return (was_slow ? *query.answer_time : query.answered_query_time) >= time;
+}
+
+Task<std::map<VolumeId, Status>> VolumePresence::ConfirmVolumes(std::set<VolumeId> volumes,
+                                                                std::optional<TimePoint> min_query_time) {
   std::erase_if(volumes, [this](VolumeId volume) {
     return !catalog_.FindVolume(volume).value_or(pb::VolumeRecord()).has_stored();
   });
   std::erase_if(queries_,
                 [](const auto& item) { return !item.second.is_running && !IsRecent(item.second.answer_time); });
+  const auto has_answer = [&](const Query& query) { return min_query_time && IsAnsweredSince(query, *min_query_time); };
   for (const VolumeId volume : volumes) {
-    if (tasks_.GetTaskCount() < kMaxRunningQueryCount && !queries_[volume].is_running) tasks_.Spawn(RunQuery(volume));
+    const Query& query = queries_[volume];
+    if (tasks_.GetTaskCount() < kMaxRunningQueryCount && !query.is_running && !has_answer(query))
+      tasks_.Spawn(RunQuery(volume));
   }
   const TimePoint deadline = GetNow() + kAnswerTimeout;
   std::map<VolumeId, Status> errors;
   for (const VolumeId volume : volumes) {
-    while (queries_[volume].is_running && GetNow() < deadline) co_await query_ended_.Wait(deadline);
+    while (queries_[volume].is_running && !has_answer(queries_[volume]) && GetNow() < deadline)
+      co_await query_ended_.Wait(deadline);
     const Query& query = queries_[volume];
-    if (!query.error.ok()) {
+    const bool is_answered =
+        min_query_time ? has_answer(query) : IsRecent(query.answer_time) || IsRecent(listing_time_);
+    if (!query.error.ok() && (is_answered || !min_query_time)) {
       errors.emplace(volume, query.error);
-    } else if (suspect_volumes_.contains(volume) || (!IsRecent(query.answer_time) && !IsRecent(listing_time_))) {
-      errors.emplace(volume, Status(pb::UNAVAILABLE, "the back end has not answered yet"));
+    } else if (suspect_volumes_.contains(volume) || !is_answered) {
+      errors.emplace(volume, Status(pb::TIMED_OUT, "the back end has not answered yet"));
     }
   }
   co_return errors;
@@ -132,7 +156,9 @@ Task<std::map<VolumeId, Status>> VolumePresence::ConfirmVolumes(std::set<VolumeI
 Task<> VolumePresence::RunQuery(VolumeId volume) {
   Query& query = queries_[volume];
   query.is_running = true;
+  const TimePoint start_time = GetNow();
   query.error = co_await calls_.Run(QuerySize(volume));
+  query.answered_query_time = start_time;
   query.answer_time = GetNow();
   query.is_running = false;
   query_ended_.NotifyAll();

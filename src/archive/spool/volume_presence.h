@@ -19,9 +19,13 @@ class VolumePresence {
   // Why the last such check has failed, or which stored volume the listings keep omitting.
   const Status& GetError() const { return error_.ok() ? omission_error_ : error_; }
 
-  // Asks for the sizes of the stored ones among `volumes`. An answer that takes longer than a release can wait is
-  // replaced by a recent one, unless the volume is suspect. Returns the errors of those without either.
-  Task<std::map<VolumeId, Status>> ConfirmVolumes(std::set<VolumeId> volumes);
+  // Asks for the sizes of the stored ones among `volumes`; see VolumeDevice::ConfirmVolumes. Without `min_query_time`,
+  // a slow answer is replaced by a recent one, unless the volume is suspect.
+  Task<std::map<VolumeId, Status>> ConfirmVolumes(std::set<VolumeId> volumes, std::optional<TimePoint> min_query_time);
+
+  // The stored volumes whose index the back end has lost.
+  const std::set<VolumeId>& GetUnindexedVolumes() const { return unindexed_volumes_; }
+  void ForgetUnindexedVolume(VolumeId volume) { unindexed_volumes_.erase(volume); }
 
   // `size` comes from RemoteStore. A lost volume that is still cached is spooled again.
   void RecordSize(VolumeId volume, uint64_t size);
@@ -30,12 +34,15 @@ class VolumePresence {
   struct Query {
     bool is_running = false;
     std::optional<TimePoint> answer_time;
+    TimePoint answered_query_time;  // When the last answer was asked for.
     Status error;
   };
 
   Task<Status> CompareListing(const RemoteStore::Listing& listing);
   void RecordOmissions(std::set<VolumeId> unlisted_volumes);
   Task<Status> QuerySize(VolumeId volume);
+  Task<Status> QueryIndex(VolumeId volume);
+  static bool IsAnsweredSince(const Query& query, TimePoint time);
   Task<> RunQuery(VolumeId volume);
 
   RemoteStore& remote_;
@@ -49,6 +56,7 @@ class VolumePresence {
   VolumeId sample_cursor_ = 0;
   std::map<VolumeId, Query> queries_;
   std::set<VolumeId> suspect_volumes_;  // The back end has given a new size or absence, and has not repeated it yet.
+  std::set<VolumeId> unindexed_volumes_;
   Notifier query_ended_;
   TaskScope tasks_;
 };

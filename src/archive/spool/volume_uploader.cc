@@ -20,6 +20,7 @@ constexpr size_t kCopiesPerPage = 1024;
 VolumeUploader::VolumeUploader(VolumeStore& store, SpooledDevice& device)
     : store_(store), catalog_(store.GetCatalog()), device_(device), local_(device.GetLocalVolumes()) {
   tasks_.Spawn(RunUploads());
+  tasks_.Spawn(RestoreLostIndexes());
 }
 
 void VolumeUploader::FillStatus(pb::ArchiveNodeStatus& status) const {
@@ -86,26 +87,53 @@ Task<Status> VolumeUploader::StoreVolume(VolumeId volume, std::string index_path
   stored.set_checksum(digest->checksum);
   stored.set_upload_time(GetWallTime());
   stored.set_verification_time(stored.upload_time());
-  FIRN_CO_RETURN_IF_ERROR(co_await WriteIndex(volume, stored, index_path));
-  const Result<FileDigest> index_digest = co_await ComputeFileDigest(disk, index_path);
-  FIRN_CO_RETURN_IF_ERROR(index_digest);
-
-  using enum VolumeBackend::ObjectKind;
-  FIRN_CO_RETURN_IF_ERROR(co_await StoreObject(device_.GetPath(volume), *digest, GetVolumeObjectName(volume), kVolume));
-  FIRN_CO_RETURN_IF_ERROR(co_await StoreObject(index_path, *index_digest, GetIndexObjectName(volume), kMetadata));
+  FIRN_CO_RETURN_IF_ERROR(co_await device_.GetLedger().AddVolume(volume));
+  std::vector<Task<Status>> steps;
+  steps.push_back(WriteIndex(volume, stored, index_path, /*reads_volume=*/true));
+  steps.push_back(
+      StoreObject(device_.GetPath(volume), *digest, GetVolumeObjectName(volume), VolumeBackend::ObjectKind::kVolume));
+  for (const Status& status : co_await WhenAll(std::move(steps))) FIRN_CO_RETURN_IF_ERROR(status);
+  FIRN_CO_RETURN_IF_ERROR(co_await StoreIndex(volume, index_path));
   catalog_.SetStoredVolume(volume, stored);
   co_return co_await catalog_.Sync();
+}
+
+// The catalog has the headers of a stored volume's copies, so this needs no recall. After a failure, the next listing
+// finds the volume again.
+Task<> VolumeUploader::RestoreLostIndexes() {
+  VolumePresence& presence = device_.GetPresence();
+  while (true) {
+    while (presence.GetUnindexedVolumes().empty()) co_await Sleep(kBackgroundRetryDelay);
+    const VolumeId volume = *presence.GetUnindexedVolumes().begin();
+    const pb::VolumeRecord record = catalog_.FindVolume(volume).value_or(pb::VolumeRecord());
+    if (record.has_stored() && record.copy_count() > 0) {
+      const std::string path = device_.GetTransfers().MakePath();
+      Status status = co_await WriteIndex(volume, record.stored(), path, /*reads_volume=*/false);
+      if (status.ok()) status = co_await StoreIndex(volume, path);
+      co_await device_.GetTransfers().RemoveFile(path);
+      spdlog::warn("the back end had lost the index of volume {:#x}; its new upload: {}", volume, status.ToString());
+    }
+    presence.ForgetUnindexedVolume(volume);
+  }
+}
+
+Task<Status> VolumeUploader::StoreIndex(VolumeId volume, std::string path) {
+  const Result<FileDigest> digest = co_await ComputeFileDigest(device_.GetTransfers().GetDisk(), path);
+  FIRN_CO_RETURN_IF_ERROR(digest);
+  co_return co_await StoreObject(path, *digest, GetIndexObjectName(volume), VolumeBackend::ObjectKind::kMetadata);
 }
 
 Task<Status> VolumeUploader::StoreObject(std::string path, FileDigest digest, std::string name,
                                          VolumeBackend::ObjectKind kind) {
   RemoteStore& remote = device_.GetRemoteStore();
   FIRN_CO_RETURN_IF_ERROR(co_await remote.Upload(std::move(path), digest, name, kind));
-  co_return co_await local_.RunWithSpace(remote.GetBackend().VerifiesUploads() ? 0 : digest.size,
-                                         LocalVolumes::Purpose::kVerification, remote.Verify(name, digest));
+  const bool needs_file = !remote.GetBackend().VerifiesUploads() && !remote.GetBackend().ComputesDigests();
+  co_return co_await local_.RunWithSpace(needs_file ? digest.size : 0, LocalVolumes::Purpose::kVerification,
+                                         remote.Verify(name, digest));
 }
 
-Task<Status> VolumeUploader::WriteIndex(VolumeId volume, const pb::StoredVolume& stored, std::string path) {
+Task<Status> VolumeUploader::WriteIndex(VolumeId volume, const pb::StoredVolume& stored, std::string path,
+                                        bool reads_volume) {
   const Result<std::shared_ptr<File>> file =
       co_await device_.GetTransfers().GetDisk().OpenFile(std::move(path), Disk::OpenMode::kCreate);
   FIRN_CO_RETURN_IF_ERROR(file);
@@ -115,7 +143,7 @@ Task<Status> VolumeUploader::WriteIndex(VolumeId volume, const pb::StoredVolume&
     std::vector<CatalogEntry> copies = catalog_.ListVolumeCopies(volume, cursor, kCopiesPerPage);
     if (copies.empty()) co_return co_await writer.Finish(stored);
     cursor = copies.back();
-    FIRN_CO_RETURN_IF_ERROR(co_await RecordHeaders(scanner, stored.size(), copies));
+    if (reads_volume) FIRN_CO_RETURN_IF_ERROR(co_await RecordHeaders(scanner, stored.size(), copies));
     FIRN_CO_RETURN_IF_ERROR(co_await writer.AddCopies(copies));
   }
 }

@@ -26,7 +26,9 @@ class VolumeUploader {
   bool IsReady(VolumeId volume, const LocalVolumes::Volume& state) const;
   Task<> RunUpload(VolumeId volume);
   Task<Status> StoreVolume(VolumeId volume, std::string index_path);
-  Task<Status> WriteIndex(VolumeId volume, const pb::StoredVolume& stored, std::string path);
+  Task<> RestoreLostIndexes();
+  Task<Status> StoreIndex(VolumeId volume, std::string path);
+  Task<Status> WriteIndex(VolumeId volume, const pb::StoredVolume& stored, std::string path, bool reads_volume);
   Task<Status> RecordHeaders(VolumeScanner& scanner, uint64_t volume_size, std::vector<CatalogEntry>& copies);
   Task<Status> StoreObject(std::string path, FileDigest digest, std::string name, VolumeBackend::ObjectKind kind);
 

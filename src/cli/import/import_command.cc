@@ -22,6 +22,7 @@ struct ImportArguments {
   uint64_t skipped_line_count = 0;
   size_t job_count = 16;
   bool is_check_only = false;
+  bool skips_object_checks = false;
   bool is_json = false;
 };
 
@@ -58,7 +59,7 @@ Task<ExitStatus> ImportManifest(const ImportArguments& arguments, const ClusterC
       .source_name = arguments.manifest_path == "-" ? "standard input" : EscapeName(arguments.manifest_path),
       .skipped_line_count = arguments.skipped_line_count,
       .requires_final_newline = !is_seekable};
-  Importer importer(network, config, arguments.job_count);
+  Importer importer(network, config, arguments.job_count, !arguments.skips_object_checks);
   if (is_seekable || arguments.is_check_only) {
     ManifestReader reader(input, config, options);
     const Status status = co_await importer.Check(reader);
@@ -104,6 +105,8 @@ void AddImportCommand(CLI::App& app, ExitStatus& exit_status) {
   command.add_option("MANIFEST", arguments->manifest_path, "A file, or - for standard input")->required();
   AddConfigOptions(command, arguments->files)->required();
   command.add_flag("--check", arguments->is_check_only, "Only check the manifest");
+  command.add_flag("--skip-object-checks", arguments->skips_object_checks,
+                   "Ask each back end only for the size of its first object");
   command.add_option("--skip-lines", arguments->skipped_line_count, "Ignore this many lines at the start")
       ->transform(RemoveLeadingZeros);
   command.add_option("--jobs", arguments->job_count, "Batches of files in flight")
@@ -113,9 +116,13 @@ void AddImportCommand(CLI::App& app, ExitStatus& exit_status) {
   command.add_flag("--json", arguments->is_json, "Print the summary as one JSON object");
   command.footer(R"(For root. Each line has these fields, separated by tabs; the second location is optional:
   path size uid gid mode mtime atime checksum node volume offset [node2 volume2 offset2]
-`volume` N is the file imported/N in the directory of the archive node `node`, and `checksum` is XXH3-64, or - to
-compute it at the first restore. A file is checked completely before anything is imported; a pipe is imported up to its
-first bad line. Running it again skips the files that exist, and several imports may run at once.
+  path size uid gid mode mtime atime checksum node object KEY [node2 object KEY2]
+  path size uid gid mode mtime atime symlink TARGET
+  path size uid gid mode mtime atime hardlink EARLIER_PATH
+`volume` N is the file imported/N in the directory of the archive node `node`, and KEY names an object in that node's
+back end. `checksum` is XXH3-64, for an object also md5:HEX or adler32:HEX, or - to compute it at the first restore. A
+file is checked completely before anything is imported; a pipe is imported up to its first bad line. Running it again
+skips the files that exist, and several imports may run at once.
 
 Example:
   firn import --config /etc/firn/firn.toml tapes.tsv)");

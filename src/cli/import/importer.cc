@@ -7,7 +7,9 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "archive/archive_methods.h"
 #include "archive/imported_volume.h"
+#include "cli/import/link_import.h"
 #include "cli/output.h"
 #include "cluster/meta_methods.h"
 #include "cluster/placement.h"
@@ -56,21 +58,28 @@ pb::ArchiveObject MakeObject(Fid fid, const pb::Import::File& file) {
   object.set_size(file.size());
   object.set_checksum(file.checksum());
   *object.mutable_locations() = file.locations();
+  AssignSiteVolumes(*object.mutable_locations(), fid);
   return object;
 }
 
 }  // namespace
 
-Importer::Importer(Network& network, const ClusterConfig& config, size_t job_count)
-    : config_(config),
+Importer::Importer(Network& network, const ClusterConfig& config, size_t job_count, bool checks_all_objects)
+    : network_(network),
+      config_(config),
       job_count_(job_count),
+      checks_all_objects_(checks_all_objects),
       client_(network, config),
       maps_(network, config),
       archive_(ArchiveClient::Create(network, config)) {
   caller_.timeout = kImportTimeout;
 }
 
-Task<Status> Importer::Check(ManifestReader& reader) { return ReadManifest(reader, false); }
+Task<Status> Importer::Check(ManifestReader& reader) {
+  const Status status = co_await ReadManifest(reader, false);
+  checks_all_objects_ = false;
+  co_return status;
+}
 
 Task<Status> Importer::Import(ManifestReader& reader) {
   const Status status = co_await ReadManifest(reader, true);
@@ -108,13 +117,57 @@ Task<Status> Importer::ReadManifest(ManifestReader& reader, bool should_import) 
   co_return failure_.ok() ? status : failure_;
 }
 
-Task<Status> Importer::CheckCopies(const ManifestReader& reader, const pb::Import::File& file, uint64_t line_number) {
+Task<Result<Importer::ObjectSizes>> Importer::FetchObjectSizes(const ManifestReader& reader,
+                                                               const ManifestBatch& batch) {
+  std::map<NodeId, pb::SiteObjectSizesRequest> requests;
+  for (const pb::Import::File& file : batch.request.files()) {
+    for (const pb::ArchiveLocation& location : file.locations()) {
+      if (!location.has_site_object() || !Contains(maps_.GetMap().archive_nodes(), location.node())) continue;
+      // An empty file is never read, and some copytools store no object for it.
+      if (file.size() > 0 && (checked_nodes_.insert(location.node()).second || checks_all_objects_))
+        requests[location.node()].add_keys(location.site_object().key());
+    }
+  }
+  ObjectSizes sizes;
+  for (const auto& [node, request] : requests) {
+    const auto response = co_await CallNode(network_, {node}, methods::kGetSiteObjectSizes, request, kImportTimeout);
+    if (!response.ok()) {
+      co_return reader.MakeLineError(response.code(), batch.first_line_number,
+                                     fmt::format("{} cannot look up the objects from this line on: {}",
+                                                 FindNode(config_, node)->name, DescribeError(response.status())));
+    }
+    for (int index = 0; index < std::min(request.keys_size(), response->sizes_size()); ++index) {
+      const pb::SiteObjectSizesResponse::Size& entry = response->sizes(index);
+      sizes[{node, request.keys(index)}] = entry.has_size() ? std::optional(entry.size()) : std::nullopt;
+    }
+  }
+  co_return sizes;
+}
+
+Task<Status> Importer::CheckCopies(const ManifestReader& reader, const pb::Import::File& file, uint64_t line_number,
+                                   const ObjectSizes& object_sizes) {
   for (const pb::ArchiveLocation& location : file.locations()) {
     const std::string& node_name = FindNode(config_, location.node())->name;
     if (!Contains(maps_.GetMap().archive_nodes(), location.node())) {
       co_return reader.MakeLineError(
           pb::INVALID_ARGUMENT, line_number,
           fmt::format("node {} takes no copies: it is drained, removed or not yet in use", node_name));
+    }
+    if (location.has_site_object()) {
+      if (const FeatureLevel level = GetFeatureLevel(maps_.GetMap()); level < kSiteObjectsLevel) {
+        co_return reader.MakeLineError(
+            pb::INVALID_ARGUMENT, line_number,
+            fmt::format("an object needs feature level {}, and the cluster has {}; run `firn upgrade finalize`",
+                        kSiteObjectsLevel, level));
+      }
+      const std::string& key = location.site_object().key();
+      const auto size = object_sizes.find({location.node(), key});
+      if (size == object_sizes.end() || size->second == file.size()) continue;
+      co_return reader.MakeLineError(
+          pb::INVALID_ARGUMENT, line_number,
+          fmt::format("object {} on {}: {}", EscapeName(key), node_name,
+                      size->second ? fmt::format("it has {} bytes, but size is {}", *size->second, file.size())
+                                   : "it does not exist"));
     }
     if (!IsStoredCopy(location)) continue;
     const auto make_error = [&](ErrorCode code, std::string_view problem) {
@@ -143,9 +196,12 @@ Task<Status> Importer::KeepValidLines(const ManifestReader& reader, ManifestBatc
   std::vector<int> indexes(batch.line_numbers.size());
   std::iota(indexes.begin(), indexes.end(), 0);
   std::ranges::sort(indexes, {}, [&batch](int index) { return batch.line_numbers[index]; });
+  const Result<ObjectSizes> object_sizes = co_await FetchObjectSizes(reader, batch);
   for (const int failed_index : indexes) {
     const uint64_t line_number = batch.line_numbers[failed_index];
-    const Status status = co_await CheckCopies(reader, batch.request.files(failed_index), line_number);
+    Status status = object_sizes.status();
+    if (status.ok())
+      status = co_await CheckCopies(reader, batch.request.files(failed_index), line_number, *object_sizes);
     if (status.ok()) continue;
     for (int index = batch.request.files_size() - 1; index >= 0; --index) {
       if (batch.line_numbers[index] >= line_number) batch.request.mutable_files()->DeleteSubrange(index, 1);
@@ -173,17 +229,19 @@ Task<> Importer::RunBatch(const ManifestReader& reader, ManifestBatch batch) {
     failure_ = reader.MakeLineError(status.code(), batch.first_line_number,
                                     fmt::format("/{}: {}", EscapeName(batch.directory), DescribeError(status)));
   }
+  batch_ended_.NotifyAll();
 }
 
 Task<Status> Importer::ImportBatch(const ManifestReader& reader, ManifestBatch& batch) {
   const Result<Fid> parent = co_await PrepareDirectory(batch);
   if (parent.code() == pb::NOT_DIRECTORY) {
-    if (batch.owner) ReportConflict(reader, batch.first_line_number, parent.status().message());
+    if (batch.owner || batch.link) ReportConflict(reader, batch.first_line_number, parent.status().message());
     for (const uint64_t line_number : batch.line_numbers)
       ReportConflict(reader, line_number, parent.status().message());
     co_return Status();
   }
   FIRN_CO_RETURN_IF_ERROR(parent);
+  if (batch.link) co_return co_await ImportLinkBatch(reader, batch, *parent);
   if (batch.request.files().empty()) co_return Status();
   batch.request.set_parent(*parent);
   for (pb::Import::File& file : *batch.request.mutable_files())
@@ -210,6 +268,24 @@ Task<Status> Importer::ImportBatch(const ManifestReader& reader, ManifestBatch& 
   if (std::ranges::any_of(*items, [](const pb::ItemResult& item) { return item.error() != pb::OK; }))
     FIRN_CO_RETURN_IF_ERROR(co_await EraseUnreferencedObjects(stored_objects));
   co_return co_await RegisterCopies(std::move(stored_objects));
+}
+
+Task<Status> Importer::ImportLinkBatch(const ManifestReader& reader, const ManifestBatch& batch, Fid parent) {
+  const auto follows_unfinished_line = [&] { return *unfinished_lines_.begin() < batch.first_line_number; };
+  const bool may_lack_target = follows_unfinished_line();
+  Result<bool> is_new = co_await ImportLink(client_, caller_, parent, *batch.link);
+  if (is_new.code() == pb::NOT_FOUND && may_lack_target) {
+    while (follows_unfinished_line() && failure_.ok()) co_await batch_ended_.Wait();
+    FIRN_CO_RETURN_IF_ERROR(failure_);
+    is_new = co_await ImportLink(client_, caller_, parent, *batch.link);
+  }
+  if (is_new.code() == pb::NOT_FOUND || is_new.code() == pb::ALREADY_EXISTS) {
+    ReportConflict(reader, batch.first_line_number, DescribeError(is_new.status()));
+    co_return Status();
+  }
+  FIRN_CO_RETURN_IF_ERROR(is_new);
+  ++(*is_new ? progress_.created_count : progress_.unchanged_count);
+  co_return Status();
 }
 
 // A file that was undeleted or archived again since its import has another object id than MakeObject gives it.

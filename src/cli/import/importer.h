@@ -27,7 +27,7 @@ struct ImportProgress {
 // nothing, so an interrupted import leaves only whole stubs and can simply run again.
 class Importer {
  public:
-  Importer(Network& network, const ClusterConfig& config, size_t job_count);
+  Importer(Network& network, const ClusterConfig& config, size_t job_count, bool checks_all_objects);
 
   // Checks every line, against the archive nodes' volumes too. Changes nothing.
   Task<Status> Check(ManifestReader& reader);
@@ -37,16 +37,22 @@ class Importer {
   ImportProgress GetProgress() const;
 
  private:
+  using ObjectSizes = std::map<std::pair<NodeId, std::string /*key*/>, std::optional<uint64_t>>;
+
   struct Directory {
     std::optional<Result<Fid>> fid;
     Notifier resolved;
   };
 
   Task<Status> ReadManifest(ManifestReader& reader, bool should_import);
-  Task<Status> CheckCopies(const ManifestReader& reader, const pb::Import::File& file, uint64_t line_number);
+  // Asks for those site objects of `batch` that need a check.
+  Task<Result<ObjectSizes>> FetchObjectSizes(const ManifestReader& reader, const ManifestBatch& batch);
+  Task<Status> CheckCopies(const ManifestReader& reader, const pb::Import::File& file, uint64_t line_number,
+                           const ObjectSizes& object_sizes);
   Task<Status> KeepValidLines(const ManifestReader& reader, ManifestBatch& batch);
   Task<> RunBatch(const ManifestReader& reader, ManifestBatch batch);
   Task<Status> ImportBatch(const ManifestReader& reader, ManifestBatch& batch);
+  Task<Status> ImportLinkBatch(const ManifestReader& reader, const ManifestBatch& batch, Fid parent);
   Task<Status> EraseUnreferencedObjects(std::vector<pb::ArchiveObject>& objects);
   void ReportConflict(const ManifestReader& reader, uint64_t line_number, std::string_view problem);
   Task<Status> RegisterCopies(std::vector<pb::ArchiveObject> objects);
@@ -54,8 +60,11 @@ class Importer {
   Task<Result<Fid>> ResolveDirectory(std::string path);
   Task<Result<Fid>> CreateDirectory(const std::string& path);
 
+  Network& network_;
   const ClusterConfig& config_;
   const size_t job_count_;
+  bool checks_all_objects_;  // Otherwise only the first of each node.
+  std::set<NodeId> checked_nodes_;
   Caller caller_;
   Client client_;
   MapClient maps_;
@@ -66,6 +75,7 @@ class Importer {
   Notifier directory_prepared_;
   ImportProgress progress_;
   std::set<uint64_t> unfinished_lines_;  // The first of each batch that is in flight or has failed.
+  Notifier batch_ended_;
   Status failure_;
 };
 

@@ -13,8 +13,11 @@
 #include <boost/algorithm/string/predicate.hpp>
 
 #include "archive/imported_volume.h"
+#include "archive/spool/site_digest.h"
+#include "cli/import/manifest_checksum.h"
 #include "cli/path_list.h"
 #include "common/checksum.h"
+#include "common/coding.h"
 #include "common/escape.h"
 
 namespace firn {
@@ -26,6 +29,12 @@ constexpr auto kColumnNames =
                                      "volume", "offset", "node2", "volume2", "offset2"});
 constexpr size_t kLocationColumnCount = 3;
 constexpr size_t kMinColumnCount = kFirstLocation + kLocationColumnCount;
+constexpr size_t kLinkTarget = kFirstLocation;
+
+constexpr std::string_view kSiteObjectKeyword = "object";  // As the `volume`. The `offset` is then the key.
+// As the `checksum`.
+constexpr std::string_view kSymbolicLinkKeyword = "symlink";
+constexpr std::string_view kHardLinkKeyword = "hardlink";
 
 // A batch is one log entry, during which its shard serves nothing else.
 constexpr int kMaxFilesPerBatch = 512;
@@ -69,11 +78,8 @@ void SplitFields(std::string_view line, std::vector<std::string_view>& fields) {
   while (fields.size() > 1 && fields.back().empty()) fields.pop_back();
 }
 
-// `size` is that of the content. An empty file is never read, so its checksum cannot wait for a restore.
-std::optional<uint64_t> ParseChecksum(std::string_view field, uint64_t size) {
-  if (field.empty() || field == "-") return size == 0 ? ComputeHash({}) : kUnknownChecksum;
-  ConsumePrefix(field, "0x");
-  return field.size() == 16 ? ParseDigits<uint64_t>(field, 16) : std::nullopt;
+bool IsKeyword(std::string_view field, std::string_view keyword) {
+  return ConsumePrefix(field, keyword) && field.empty();
 }
 
 void SortByName(ManifestBatch& batch) {
@@ -142,10 +148,11 @@ Status ManifestReader::ParseLine(std::vector<ManifestBatch>& batches) {
       })) {
     return CheckHeader();
   }
-  FIRN_RETURN_IF_ERROR(ParsePath(fields_[kPath]));
+  FIRN_RETURN_IF_ERROR(ParsePath(kPath, {}, path_));
   if (fields_[kPath].ends_with('/') && fields_.size() > kMode) {
     pb::Import::File directory;
-    FIRN_RETURN_IF_ERROR(ParseFile(directory));
+    FIRN_RETURN_IF_ERROR(ParseAttributes(S_IFDIR, directory));
+    if (fields_.size() > kChecksum) return MakeError("the path ends with /, but a directory has no checksum");
     pb::SetAttributes& owner =
         batches.emplace_back(ManifestBatch{.directory = path_, .first_line_number = line_number_}).owner.emplace();
     owner.set_uid(directory.uid());
@@ -153,17 +160,27 @@ Status ManifestReader::ParseLine(std::vector<ManifestBatch>& batches) {
     owner.set_mode(directory.mode());
     return {};
   }
-  if (fields_.size() != kMinColumnCount && fields_.size() != kColumnNames.size()) {
+  const bool is_link = fields_.size() > kChecksum && (IsKeyword(fields_[kChecksum], kSymbolicLinkKeyword) ||
+                                                      IsKeyword(fields_[kChecksum], kHardLinkKeyword));
+  if (!is_link && fields_.size() != kMinColumnCount && fields_.size() != kColumnNames.size()) {
     return MakeError(fmt::format("{} fields, expected the first {} or all of: {}", fields_.size(), kMinColumnCount,
                                  fmt::join(kColumnNames, ", ")));
   }
   if (path_.empty()) return MakeFieldError(kPath, "the path of a file");
   pb::Import::File file;
-  FIRN_RETURN_IF_ERROR(ParseFile(file));
   const size_t name_begin = path_.rfind('/') + 1;
   file.set_name(path_.data() + name_begin, path_.size() - name_begin);
   const std::string_view directory(path_.data(), std::max<size_t>(name_begin, 1) - 1);
-  if (batches.empty() || batches.back().directory != directory ||
+  if (is_link) {
+    ManifestLink link{.is_symbolic = IsKeyword(fields_[kChecksum], kSymbolicLinkKeyword), .file = std::move(file)};
+    FIRN_RETURN_IF_ERROR(ParseLink(link));
+    batches.push_back(
+        {.directory = std::string(directory), .link = std::move(link), .first_line_number = line_number_});
+    return {};
+  }
+  FIRN_RETURN_IF_ERROR(ParseAttributes(S_IFREG, file));
+  FIRN_RETURN_IF_ERROR(ParseCopies(file));
+  if (batches.empty() || batches.back().link || batches.back().directory != directory ||
       batches.back().request.files_size() == kMaxFilesPerBatch) {
     batches.push_back({.directory = std::string(directory), .first_line_number = line_number_});
   }
@@ -184,45 +201,48 @@ Status ManifestReader::CheckHeader() const {
   return {};
 }
 
-Status ManifestReader::ParsePath(std::string_view field) {
+Result<std::string_view> ManifestReader::ParseBytes(size_t column, std::string_view label, std::string& buffer) const {
+  const std::string_view field = fields_[column];
   if (field.starts_with('"') || field != TrimSpaces(field)) {
-    return MakeFieldError(kPath, R"(no quotes or spaces around it; write \" or \040 if they are part of the name)");
+    return MakeFieldError(column, R"(no quotes or spaces around it; write \" or \040 if they are part of the name)",
+                          label);
   }
-  std::string unescaped;
-  if (field.find('\\') != std::string_view::npos) {
-    if (!absl::CUnescape({field.data(), field.size()}, &unescaped) || unescaped.find('\0') != std::string::npos) {
-      return MakeFieldError(kPath, R"(C escapes such as \t, \n, \\ and \303, other than \0)");
-    }
-    field = unescaped;
+  if (field.find('\\') == std::string_view::npos) return field;
+  if (!absl::CUnescape({field.data(), field.size()}, &buffer) || buffer.find('\0') != std::string::npos) {
+    return MakeFieldError(column, R"(C escapes such as \t, \n, \\ and \303, other than \0)", label);
   }
-  if (field.size() >= PATH_MAX) return MakeError(fmt::format("the path is longer than {} bytes", PATH_MAX - 1));
-  path_.clear();
-  for (size_t begin = 0, end = 0; begin < field.size(); begin = end + 1) {
-    end = std::min(field.find('/', begin), field.size());
-    const std::string_view name = field.substr(begin, end - begin);
+  return std::string_view(buffer);
+}
+
+Status ManifestReader::ParsePath(size_t column, std::string_view label, std::string& path) const {
+  std::string buffer;
+  const Result<std::string_view> field = ParseBytes(column, label, buffer);
+  FIRN_RETURN_IF_ERROR(field);
+  if (field->size() >= PATH_MAX) return MakeError(fmt::format("the path is longer than {} bytes", PATH_MAX - 1));
+  path.clear();
+  for (size_t begin = 0, end = 0; begin < field->size(); begin = end + 1) {
+    end = std::min(field->find('/', begin), field->size());
+    const std::string_view name = field->substr(begin, end - begin);
     if (name.empty() || name == ".") continue;
     if (name == ".." || name.size() > kMaxNameLength) {
-      return MakeFieldError(kPath, fmt::format("names of at most {} bytes, other than \"..\"", kMaxNameLength));
+      return MakeFieldError(column, fmt::format("names of at most {} bytes, other than \"..\"", kMaxNameLength), label);
     }
-    if (!path_.empty()) path_ += '/';
-    path_ += name;
+    if (!path.empty()) path += '/';
+    path += name;
   }
   return {};
 }
 
 // Of a directory, only the owner and the mode count.
-Status ManifestReader::ParseFile(pb::Import::File& file) const {
-  const bool is_directory = fields_[kPath].ends_with('/');
+Status ManifestReader::ParseAttributes(uint32_t type, pb::Import::File& file) const {
   const Result<uint32_t> uid = ParseInteger(kUid, kMaxId);
   const Result<uint32_t> gid = ParseInteger(kGid, kMaxId);
-  const Result<uint32_t> mode = ParseMode(is_directory ? S_IFDIR : S_IFREG);
+  const Result<uint32_t> mode = ParseMode(type);
   for (const auto* field : {&uid, &gid, &mode}) FIRN_RETURN_IF_ERROR(*field);
   file.set_uid(*uid);
   file.set_gid(*gid);
   file.set_mode(*mode);
-  if (is_directory) {
-    return fields_.size() > kChecksum ? MakeError("the path ends with /, but a directory has no checksum") : Status();
-  }
+  if (type == S_IFDIR) return {};
 
   const Result<uint64_t> size = ParseInteger(kSize, kMaxFileSize);
   FIRN_RETURN_IF_ERROR(size);
@@ -232,15 +252,66 @@ Status ManifestReader::ParseFile(pb::Import::File& file) const {
   for (const auto* field : {&mtime, &atime}) FIRN_RETURN_IF_ERROR(*field);
   file.set_mtime(*mtime);
   file.set_atime(*atime);
-  const std::optional<uint64_t> checksum = ParseChecksum(fields_[kChecksum], *size);
-  if (!checksum) return MakeFieldError(kChecksum, "XXH3-64 in 16 hexadecimal digits, or - if it is unknown");
-  file.set_checksum(*checksum);
+  return {};
+}
+
+Status ManifestReader::ParseLink(ManifestLink& link) const {
+  constexpr std::string_view kLabel = "the link's target";
+  if (fields_.size() != kLinkTarget + 1)
+    return MakeError(
+        fmt::format("{} fields, expected only the target after \"{}\"", fields_.size(), fields_[kChecksum]));
+  if (!link.is_symbolic) {
+    // A symbolic link can have further names too.
+    if (!ParseAttributes(S_IFLNK, link.file).ok()) FIRN_RETURN_IF_ERROR(ParseAttributes(S_IFREG, link.file));
+    FIRN_RETURN_IF_ERROR(ParsePath(kLinkTarget, kLabel, link.target));
+    return link.target.empty() || link.target == path_ ? MakeFieldError(kLinkTarget, "the path of another file", kLabel)
+                                                       : Status();
+  }
+  FIRN_RETURN_IF_ERROR(ParseAttributes(S_IFLNK, link.file));
+  std::string buffer;
+  const Result<std::string_view> target = ParseBytes(kLinkTarget, kLabel, buffer);
+  FIRN_RETURN_IF_ERROR(target);
+  link.target = *target;
+  return target->size() < PATH_MAX ? Status()
+                                   : MakeError(fmt::format("{} is longer than {} bytes", kLabel, PATH_MAX - 1));
+}
+
+Status ManifestReader::ParseCopies(pb::Import::File& file) const {
   for (size_t column = kFirstLocation; column < fields_.size(); column += kLocationColumnCount) {
-    FIRN_RETURN_IF_ERROR(ParseLocation(column, *size, *file.add_locations()));
+    FIRN_RETURN_IF_ERROR(ParseLocation(column, file.size(), *file.add_locations()));
   }
   if (file.locations_size() == 2 && file.locations(0).node() == file.locations(1).node()) {
     return MakeFieldError(kMinColumnCount, "another node than that of the first copy");
   }
+  if (file.locations_size() == 2 && file.locations(0).has_site_object() != file.locations(1).has_site_object()) {
+    return MakeError(fmt::format("either both of volume and volume2 must be \"{}\", or neither", kSiteObjectKeyword));
+  }
+  return ParseChecksum(file);
+}
+
+// A site object's digest is its node's to verify. An empty file is never read, so its checksum cannot wait for a
+// restore.
+Status ManifestReader::ParseChecksum(pb::Import::File& file) const {
+  const std::optional<pb::SiteObject> checksum = ParseManifestChecksum(fields_[kChecksum]);
+  const pb::SiteObject::DigestKind kind = checksum ? checksum->digest_kind() : pb::SiteObject::NONE;
+  file.set_checksum(file.size() == 0 ? ComputeHash({}) : kUnknownChecksum);
+  if (!file.locations(0).has_site_object()) {
+    if (!checksum || (kind != pb::SiteObject::NONE && kind != pb::SiteObject::XXH3))
+      return MakeFieldError(kChecksum, "XXH3-64 in 16 hexadecimal digits, or - if it is unknown");
+    if (std::string_view digest = checksum->digest(); !digest.empty())
+      file.set_checksum(ConsumeBigEndian<uint64_t>(digest));
+    return {};
+  }
+  if (!checksum) {
+    return MakeFieldError(kChecksum,
+                          "md5:, adler32: or xxh3: and hexadecimal digits, or - if it is unknown, as with the ETag of "
+                          "a multipart upload");
+  }
+  if (file.size() == 0 && SiteDigester(kind).Finish() != checksum->digest())
+    return MakeFieldError(kChecksum, "that of no bytes, because size is 0");
+  // With its known checksum and two locations, an empty file would never be archived again.
+  if (file.size() == 0 && file.locations_size() == 2) file.mutable_locations()->RemoveLast();
+  for (pb::ArchiveLocation& location : *file.mutable_locations()) location.mutable_site_object()->MergeFrom(*checksum);
   return {};
 }
 
@@ -257,15 +328,27 @@ Status ManifestReader::ParseLocation(size_t first_column, uint64_t size, pb::Arc
   if (node == config_.nodes.end()) {
     return MakeFieldError(first_column, fmt::format("the name of an archive node with an id up to {}", kMaxImportNode));
   }
+  location.set_node(node->id);
   std::string_view volume = fields_[first_column + 1];
+  if (IsKeyword(volume, kSiteObjectKeyword)) {
+    constexpr std::string_view kLabel = "the object's key";
+    std::string buffer;
+    const Result<std::string_view> key = ParseBytes(first_column + 2, kLabel, buffer);
+    FIRN_RETURN_IF_ERROR(key);
+    if (key->empty() || key->size() > kMaxSiteKeyLength)
+      return MakeFieldError(first_column + 2, fmt::format("1 to {} bytes", kMaxSiteKeyLength), kLabel);
+    location.set_volume(kSiteVolumeFlag);
+    location.mutable_site_object()->set_key(key->data(), key->size());
+    return {};
+  }
   const bool is_synthetic = ConsumePrefix(volume, kSyntheticVolumePrefix);
   const std::optional<uint64_t> number = ParseDigits<uint64_t>(volume);
   if (!number || *number > kMaxVolumeNumber) {
-    return MakeFieldError(first_column + 1, fmt::format("a number up to {}", kMaxVolumeNumber));
+    return MakeFieldError(first_column + 1,
+                          fmt::format("a number up to {}, or \"{}\"", kMaxVolumeNumber, kSiteObjectKeyword));
   }
   const Result<uint64_t> offset = ParseInteger(first_column + 2, kMaxOffset - size);
   FIRN_RETURN_IF_ERROR(offset);
-  location.set_node(node->id);
   location.set_volume(MakeImportedVolumeId(node->id, *number, is_synthetic));
   location.set_offset(*offset);
   return {};
@@ -303,9 +386,9 @@ Result<WallTime> ManifestReader::ParseTime(size_t column) const {
   return sign * nanoseconds;
 }
 
-Status ManifestReader::MakeFieldError(size_t column, std::string_view expectation) const {
-  return MakeError(
-      fmt::format("{} is \"{}\", expected {}", kColumnNames[column], EscapeName(fields_[column]), expectation));
+Status ManifestReader::MakeFieldError(size_t column, std::string_view expectation, std::string_view label) const {
+  return MakeError(fmt::format("{} is \"{}\", expected {}", label.empty() ? kColumnNames[column] : label,
+                               EscapeName(fields_[column]), expectation));
 }
 
 Status ManifestReader::MakeLineError(ErrorCode code, uint64_t line_number, std::string_view problem) const {

@@ -13,10 +13,18 @@
 
 namespace firn {
 
+// A line that describes a symbolic link, or a further name of a file.
+struct ManifestLink {
+  bool is_symbolic = false;
+  pb::Import::File file;  // Without a checksum or location.
+  std::string target;     // Of a hard link: as ManifestBatch::directory.
+};
+
 // Consecutive lines of a manifest that concern one directory.
 struct ManifestBatch {
   std::string directory;                   // From the root, without a slash at either end.
   std::optional<pb::SetAttributes> owner;  // Set, without a FID, for a line that describes the directory itself.
+  std::optional<ManifestLink> link;        // Set for a batch of that one line.
   pb::Import request;                      // Without a parent, and sorted by name.
   std::vector<uint64_t> line_numbers;      // Of request.files().
   uint64_t first_line_number = 0;
@@ -44,14 +52,20 @@ class ManifestReader {
   // Returns false at the end of the input.
   Result<bool> ReadLine();
   Status ParseLine(std::vector<ManifestBatch>& batches);
-  Status ParsePath(std::string_view field);
-  Status ParseFile(pb::Import::File& file) const;
+  // The bytes that the field's escapes stand for. They are in `buffer` or in the line.
+  Result<std::string_view> ParseBytes(size_t column, std::string_view label, std::string& buffer) const;
+  Status ParsePath(size_t column, std::string_view label, std::string& path) const;
+  Status ParseAttributes(uint32_t type, pb::Import::File& file) const;
+  Status ParseLink(ManifestLink& link) const;
+  Status ParseCopies(pb::Import::File& file) const;
+  Status ParseChecksum(pb::Import::File& file) const;
   Status ParseLocation(size_t first_column, uint64_t size, pb::ArchiveLocation& location) const;
   Status CheckHeader() const;
   Status MakeError(std::string_view problem) const {
     return MakeLineError(pb::INVALID_ARGUMENT, line_number_, problem);
   }
-  Status MakeFieldError(size_t column, std::string_view expectation) const;
+  // `label` replaces the name of the column.
+  Status MakeFieldError(size_t column, std::string_view expectation, std::string_view label = {}) const;
 
   template <typename Integer>
   Result<Integer> ParseInteger(size_t column, Integer maximum) const;

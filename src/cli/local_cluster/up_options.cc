@@ -113,6 +113,10 @@ void UpOptions::AddBackendOptions(CLI::App& command) {
   add_option(
       "--archive-s3-credentials", "FILE", "For --archive-s3-endpoint, in the format of ~/.aws/credentials",
       [](ArchiveBackendConfig& backend, const std::string& path) { backend.credentials_file = MakeAbsolute(path); });
+  add_option("--archive-s3-ca", "FILE", "For an https:// endpoint: the only trusted certificates, in PEM format",
+             [](ArchiveBackendConfig& backend, const std::string& path) { backend.ca_file = MakeAbsolute(path); });
+  add_option("--archive-s3-import-bucket", "NAME", "The bucket with the objects that `firn import` names",
+             [](ArchiveBackendConfig& backend, const std::string& name) { backend.import_bucket = name; });
   add_option("--archive-seal-delay", "DURATION", "Time for which a volume stays open in the spool of a back end",
              [](ArchiveBackendConfig& backend, const std::string& text) { backend.seal_delay = *ParseDuration(text); })
       ->check([](const std::string& text) { return ParseDuration(text).status().message(); })

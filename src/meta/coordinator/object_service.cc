@@ -16,6 +16,10 @@ namespace {
 
 constexpr Duration kConfirmTimeout = 2s;
 constexpr Duration kArchiveConfirmTimeout = 1s;  // A silent node delays an archive request by this long.
+constexpr Duration kMaxBackendWait = 6s;  // Leaves a release the time for its other steps within kRequestTimeout.
+constexpr Duration kPendingAnswerPause = 50ms;
+// A repeat that travels longer than the first request must still accept the answer that this one has asked for.
+constexpr Duration kMaxDeliveryJitter = 100ms;
 constexpr Duration kProbeInterval = 500ms;
 constexpr int kInodesPerPage = 512;  // A page blocks the shard for about a millisecond.
 constexpr int kMaxRelocationsPerEntry = 128;
@@ -54,7 +58,8 @@ Task<std::vector<pb::ReleaseCheck>> ObjectService::ConfirmCopies(std::vector<Fid
   }
   if (objects.empty()) co_return checks;
 
-  const std::vector<CopyResults> node_results = co_await QueryNodes(objects, kConfirmTimeout);
+  const std::vector<CopyResults> node_results =
+      co_await QueryNodes(objects, kConfirmTimeout, /*requires_new_answers=*/true);
   required_copy_count = std::max<size_t>(1, std::min(required_copy_count, node_results.size()));
   pb::HsmCommand command;
   for (size_t index = 0; index < objects.size(); ++index) {
@@ -83,7 +88,8 @@ Task<std::vector<pb::ReleaseCheck>> ObjectService::ConfirmAnyCopy(std::vector<Fi
   }
   if (objects.empty()) co_return checks;
 
-  const std::vector<CopyResults> node_results = co_await QueryNodes(objects, kArchiveConfirmTimeout);
+  const std::vector<CopyResults> node_results =
+      co_await QueryNodes(objects, kArchiveConfirmTimeout, /*requires_new_answers=*/false);
   pb::HsmCommand command;
   for (size_t index = 0; index < objects.size(); ++index) {
     const ErrorCode error = EvaluateCopies(node_results, index, 1);
@@ -98,25 +104,34 @@ Task<std::vector<pb::ReleaseCheck>> ObjectService::ConfirmAnyCopy(std::vector<Fi
 }
 
 Task<std::vector<CopyResults>> ObjectService::QueryNodes(const std::vector<pb::ArchiveObject>& objects,
-                                                         Duration timeout) {
+                                                         Duration timeout, bool requires_new_answers) {
   std::vector<Task<CopyResults>> calls;
   for (NodeId node : GetArchiveSources(context_.GetRouter().GetMap()))
-    calls.push_back(QueryNode(node, objects, timeout));
+    calls.push_back(QueryNode(node, objects, timeout, requires_new_answers));
   return WhenAll(std::move(calls));
 }
 
 // A silent node does not delay the confirmation of objects that do not name it.
-Task<CopyResults> ObjectService::QueryNode(NodeId node, std::vector<pb::ArchiveObject> objects, Duration timeout) {
+Task<CopyResults> ObjectService::QueryNode(NodeId node, std::vector<pb::ArchiveObject> objects, Duration timeout,
+                                           bool requires_new_answers) {
   const auto names_node = [node](const pb::ArchiveObject& object) {
     return std::ranges::count(object.locations(), node, &pb::ArchiveLocation::node) > 0;
   };
   if (silent_nodes_.contains(node) && std::ranges::none_of(objects, names_node)) co_return pb::UNAVAILABLE;
-  CopyResults results = co_await archive_.ConfirmCopies(node, std::move(objects), timeout);
-  if (!results.ok()) {
-    silent_nodes_.insert(node);
-    StartProbe(node);
+  // A node with a back end answers within a fraction of a second, and then says which answers it still waits for.
+  const TimePoint start_time = GetNow();
+  for (Duration age = 0s;; age = GetNow() - start_time + kMaxDeliveryJitter) {
+    CopyResults results = co_await archive_.ConfirmCopies(node, objects, timeout,
+                                                          requires_new_answers ? std::optional(age) : std::nullopt);
+    if (!results.ok()) {
+      silent_nodes_.insert(node);
+      StartProbe(node);
+    }
+    if (!results.ok() || !requires_new_answers || GetNow() >= start_time + kMaxBackendWait ||
+        std::ranges::none_of(*results, &pb::CopyResult::is_pending))
+      co_return results;
+    co_await Sleep(kPendingAnswerPause);
   }
-  co_return results;
 }
 
 void ObjectService::StartProbe(NodeId node) {

@@ -35,8 +35,10 @@ class ObjectService {
  private:
   using CopyResults = Result<std::vector<pb::CopyResult>>;
 
-  Task<std::vector<CopyResults>> QueryNodes(const std::vector<pb::ArchiveObject>& objects, Duration timeout);
-  Task<CopyResults> QueryNode(NodeId node, std::vector<pb::ArchiveObject> objects, Duration timeout);
+  Task<std::vector<CopyResults>> QueryNodes(const std::vector<pb::ArchiveObject>& objects, Duration timeout,
+                                            bool requires_new_answers);
+  Task<CopyResults> QueryNode(NodeId node, std::vector<pb::ArchiveObject> objects, Duration timeout,
+                              bool requires_new_answers);
   Task<> ProbeNode(NodeId node);
   pb::Verdict GetVerdict(const pb::ObjectId& object) const;
 

@@ -3,8 +3,10 @@
 #include <algorithm>
 
 #include "archive/archive_methods.h"
+#include "archive/imported_volume.h"
 #include "cluster/cluster_map.h"
 #include "common/checksum.h"
+#include "meta/hsm/records.h"
 
 namespace firn::meta::hsm {
 namespace {
@@ -105,6 +107,10 @@ pb::RecallVolumesRequest RecallTracker::BuildRequest(NodeId node) const {
       pb::RecallVolumesRequest::Volume& entry = *request.add_volumes();
       entry.set_id(volume.id());
       entry.set_starts_recall(ShouldRecall(demand, volume));
+      // Only the inode has the key if the node has lost its catalog, or if the importer has died.
+      if (!IsSiteVolume(volume.id()) || FindState(node, volume.id()) != pb::RECALL_OVERDUE) continue;
+      const std::optional<pb::Inode> inode = context_.GetState().GetInode(GetSiteVolumeFid(volume.id()));
+      if (inode && inode->hsm().has_object()) *request.add_objects() = GetObject(*inode);
     }
   }
   return request;

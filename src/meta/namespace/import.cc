@@ -17,11 +17,40 @@
 namespace firn::meta {
 namespace {
 
-bool IsValidFile(const pb::Import::File& file) {
+bool HasSiteObject(const pb::Import::File& file) {
+  return std::ranges::any_of(file.locations(), &pb::ArchiveLocation::has_site_object);
+}
+
+bool IsValidFile(const pb::Import::File& file, Fid parent) {
+  const auto is_valid_location = [&](const pb::ArchiveLocation& location) {
+    if (!location.has_site_object()) return location.node() != 0 && (location.volume() & kImportedVolumeFlag) != 0;
+    // The new FID is on the shard of `parent`, and must fit into the volume's id.
+    return location.node() != 0 && location.offset() == 0 && GetSiteVolumeFid(parent) == parent &&
+           !location.site_object().key().empty() && location.site_object().key().size() <= kMaxSiteKeyLength;
+  };
   return ValidateName(file.name()).ok() && file.size() <= kMaxFileSize && file.mode() <= ALLPERMS &&
          !file.locations().empty() && file.locations_size() <= 2 &&
-         std::ranges::all_of(file.locations(), [](const pb::ArchiveLocation& location) {
-           return location.node() != 0 && IsImportedVolume(location.volume());
+         std::ranges::all_of(file.locations(), is_valid_location);
+}
+
+std::string EncodeStub(const pb::Import::File& file, Fid fid, Fid parent, int64_t ctime, Fid project) {
+  std::string stub = EncodeImportedStub(file, parent, ctime, project);
+  if (!HasSiteObject(file)) return stub;
+  pb::Inode inode = DecodeInode(stub);
+  auto& locations = *inode.mutable_hsm()->mutable_object()->mutable_locations();
+  locations = file.locations();
+  AssignSiteVolumes(locations, fid);
+  return inode.SerializeAsString();
+}
+
+// A corrected manifest must not pass for the one that was imported.
+bool HasOtherSiteObject(const pb::ArchiveObject& object, const pb::Import::File& file) {
+  return HasSiteObject(file) && std::ranges::any_of(object.locations(), [&](const pb::ArchiveLocation& location) {
+           return location.has_site_object() &&
+                  std::ranges::none_of(file.locations(), [&](const pb::ArchiveLocation& other) {
+                    return other.node() == location.node() &&
+                           other.site_object().SerializeAsString() == location.site_object().SerializeAsString();
+                  });
          });
 }
 
@@ -38,8 +67,11 @@ bool AreAllNamesNew(const ShardState& state, const pb::Import& request) {
 
 bool IsSameObject(const ShardState& state, Fid fid, const pb::Import::File& file) {
   const std::optional<pb::Inode> inode = state.GetInode(fid);
-  if (!inode || !inode->hsm().has_object() || inode->hsm().object().size() != file.size()) return false;
+  if (!inode || !inode->hsm().has_object()) return false;
+  // The archive that follows a site object's first restore may be sparse.
+  if ((HasSiteObject(file) ? inode->attributes().size() : inode->hsm().object().size()) != file.size()) return false;
   if (rules::kRepeatedImportsMustBeClean.AppliesTo(state.entry_version()) && !IsArchivedAndClean(*inode)) return false;
+  if (HasOtherSiteObject(inode->hsm().object(), file)) return false;
   if (file.checksum() == kUnknownChecksum) return inode->attributes().mtime() == file.mtime();
   return inode->hsm().object().checksum() == file.checksum();
 }
@@ -49,7 +81,8 @@ bool IsSameObject(const ShardState& state, Fid fid, const pb::Import::File& file
 ErrorCode ImportFiles(ShardState& state, const pb::Credentials& caller, const pb::Import& request,
                       pb::MutateResponse& response) {
   if (!IsSuperuser(caller)) return pb::NOT_PERMITTED;
-  if (request.files().empty() || !std::ranges::all_of(request.files(), IsValidFile)) return pb::INVALID_ARGUMENT;
+  const auto is_valid = [&](const pb::Import::File& file) { return IsValidFile(file, request.parent()); };
+  if (request.files().empty() || !std::ranges::all_of(request.files(), is_valid)) return pb::INVALID_ARGUMENT;
   std::optional<pb::Inode> parent = state.GetInode(request.parent());
   if (!parent) return pb::NOT_FOUND;
   if (!S_ISDIR(parent->attributes().mode())) return pb::NOT_DIRECTORY;
@@ -68,7 +101,7 @@ ErrorCode ImportFiles(ShardState& state, const pb::Credentials& caller, const pb
     }
     item.set_fid(state.AllocateFid());
     state.PutEncodedInode(
-        item.fid(), EncodeImportedStub(file, recorded_parent, state.entry_time(), parent->attributes().project()));
+        item.fid(), EncodeStub(file, item.fid(), recorded_parent, state.entry_time(), parent->attributes().project()));
     entry.set_name(file.name());
     entry.set_fid(item.fid());
     state.PutEntry(request.parent(), entry);

@@ -12,15 +12,19 @@ class ImportGuard {
  public:
   explicit ImportGuard(MapClient& maps) : maps_(maps) {}
 
-  // False if a location of `request` is on a node that takes no copies. Fails if the map is not known.
+  // False if a location of `request` is on a node that takes no copies, or is a site object below its feature
+  // level. Fails if the map is not known.
   Task<Result<bool>> AreNodesInUse(const pb::Import& request) {
     if (const TimePoint start = GetNow(); start >= map_expiry_) {
       if (!co_await maps_.FetchLatestMap()) co_return Status(pb::UNAVAILABLE, "the cluster map has no leader");
       map_expiry_ = start + kMapLifetime;
     }
-    const auto is_in_use = [this](NodeId node) { return Contains(maps_.GetMap().archive_nodes(), node); };
+    const auto is_usable = [&map = maps_.GetMap()](const pb::ArchiveLocation& location) {
+      return Contains(map.archive_nodes(), location.node()) &&
+             (!location.has_site_object() || GetFeatureLevel(map) >= kSiteObjectsLevel);
+    };
     co_return std::ranges::all_of(request.files(), [&](const pb::Import::File& file) {
-      return std::ranges::all_of(file.locations(), is_in_use, &pb::ArchiveLocation::node);
+      return std::ranges::all_of(file.locations(), is_usable);
     });
   }
 

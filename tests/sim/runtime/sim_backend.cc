@@ -13,6 +13,7 @@ class SimObjectStore::Backend final : public VolumeBackend {
       : store_(store), conditions_(store.conditions_), random_(store.random_), disk_(disk) {}
 
   uint64_t GetFingerprint() const override { return 1; }
+  Result<ObjectSource*> GetSiteObjects() override { return this; }  // A test gives them names that no volume has.
 
   Task<Status> Put(std::string path, std::string name, ObjectKind /*kind*/) override {
     const Result<std::shared_ptr<File>> file = co_await disk_.OpenFile(std::move(path), Disk::OpenMode::kReadOnly);

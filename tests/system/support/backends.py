@@ -7,10 +7,14 @@ from support.s3 import S3Backend
 
 EXAMPLE_SCRIPT = Path(__file__).parents[3] / "deploy/archive-directory.sh"
 WRAPPER = """#!/bin/sh
-export FIRN_ARCHIVE_DIRECTORY={directory}/objects
+export FIRN_ARCHIVE_DIRECTORY={directory}/objects FIRN_IMPORT_DIRECTORY={directory}/site
 echo "$*" >>{directory}/calls || exit 1
 [ ! -e {directory}/down ] || {{ echo "the library is offline" >&2; exit 1; }}
 while [ "$1" = get ] && [ -e "{directory}/held-$2" ]; do sleep 0.1; done
+case "$1 $2" in
+  stat*.volume) [ ! -e {directory}/slow-stat ] || sleep 0.7 ;;
+  list*) [ ! -e {directory}/short-list ] || {{ {script} list | grep -v '\\.'; exit; }} ;;
+esac
 exec {script} "$@"
 """
 
@@ -27,6 +31,7 @@ class CommandBackend:
     def __init__(self, directory):
         self.directory = directory
         (directory / "objects").mkdir(parents=True)
+        (directory / "site").mkdir()
         self.script = write_script(directory / "archive.sh", WRAPPER.format(directory=directory, script=EXAMPLE_SCRIPT))
         self.options = {"archive_command": self.script}
 
@@ -35,6 +40,17 @@ class CommandBackend:
 
     def remove_object(self, node_name, name):
         (self.directory / "objects" / node_name / name).unlink()
+
+    def put_site_object(self, key, content):
+        path = self.directory / "site" / key
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.write_bytes(content)
+
+    def remove_site_object(self, key):
+        (self.directory / "site" / key).unlink()
+
+    def count_site_objects(self):
+        return sum(path.is_file() for path in (self.directory / "site").rglob("*"))
 
     def count_volume_downloads(self):
         calls = map(str.split, (self.directory / "calls").read_text().splitlines())
@@ -51,13 +67,19 @@ class CommandBackend:
     def fail_all_calls(self):
         return self._create_flags("down")
 
+    def delay_volume_stats(self):
+        return self._create_flags("slow-stat")
+
+    def list_only_the_identity(self):
+        return self._create_flags("short-list")
+
     def hold_downloads(self, *names):
         return self._create_flags(*(f"held-{name}" for name in names))
 
 
 @contextlib.contextmanager
 def attach_backend(cluster, kind):
-    """Gives the stopped `cluster` a back end (command, minio or moto), to which it uploads each volume at once."""
+    """Gives the stopped `cluster` a back end (command, or an S3Backend), to which it uploads each volume at once."""
     directory = cluster.scratch_directory / kind
     program_directory = cluster.binary_directory.with_name("s3-servers") / "bin"
     with contextlib.ExitStack() as stack:

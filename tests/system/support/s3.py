@@ -10,6 +10,7 @@ import re
 import socket
 import subprocess
 import threading
+import urllib.parse
 import urllib.request
 
 import pytest
@@ -19,7 +20,7 @@ from support.waiting import wait_until
 # Only the servers that a test starts know these.
 ACCESS_KEY_ID = "firn-test-key"
 SECRET_ACCESS_KEY = "firn-test-secret"
-BUCKET_NAMES = ("archive-0", "archive-1", "archive-2", "archive-3")
+BUCKET_NAMES = ("archive-0", "archive-1", "archive-2", "archive-3", "site")
 SLOW_DOWN_BODY = b"<Error><Code>SlowDown</Code><Message>Injected.</Message></Error>"
 RESTORE_SECONDS = 2
 
@@ -27,6 +28,14 @@ RESTORE_SECONDS = 2
 def find_free_port():
     with socket.create_server(("127.0.0.1", 0)) as listener:
         return listener.getsockname()[1]
+
+
+def create_certificate(directory, name, *arguments):
+    """Returns the path of the certificate NAME.crt, whose key is NAME.key. `arguments` are for `openssl req`."""
+    command = ["openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-noenc"]
+    command += ["-subj", f"/CN={name}", "-keyout", f"{name}.key", "-out", f"{name}.crt", *arguments]
+    subprocess.run(command, cwd=directory, check=True, capture_output=True)
+    return directory / f"{name}.crt"
 
 
 class ProxyHandler(http.server.BaseHTTPRequestHandler):
@@ -84,14 +93,22 @@ class FaultProxy(http.server.ThreadingHTTPServer):
 
 
 class S3Backend:
-    """`kind` is minio, which checks signatures and checksums, or moto, which emulates recalls."""
+    """`kind` is minio, which checks signatures and checksums, moto, which emulates recalls, or minio-tls (no proxy)."""
 
     def __init__(self, directory, kind, program_directory):
         if not (program_directory / "minio").exists():
             pytest.skip(f"{program_directory} has no S3 servers; scripts/test installs them with micromamba or conda")
         directory.mkdir()
         self._port = find_free_port()
-        if kind == "minio":
+        self._url = f"{'https' if kind == 'minio-tls' else 'http'}://127.0.0.1:{self._port}"
+        self._ca_path = None
+        if kind == "minio-tls":
+            self._ca_path = create_certificate(directory, "authority")
+            (certificates := directory / ".minio/certs").mkdir(parents=True)
+            signer = ("-CA", self._ca_path, "-CAkey", self._ca_path.with_suffix(".key"))
+            create_certificate(certificates, "public", *signer, "-addext", "subjectAltName=IP:127.0.0.1")
+            (certificates / "public.key").rename(certificates / "private.key")
+        if kind != "moto":
             command = [program_directory / "minio", "server", "--quiet", f"--address=127.0.0.1:{self._port}", "data"]
         else:
             command = [program_directory / "moto_server", "--host=127.0.0.1", f"--port={self._port}"]
@@ -114,6 +131,9 @@ class S3Backend:
         )
         endpoint = f"http://127.0.0.1:{self.proxy.server_port}"
         self.options = {"archive_s3_endpoint": endpoint, "archive_s3_credentials": self.credentials_path}
+        self.options["archive_s3_import_bucket"] = "site"
+        if self._ca_path:
+            self.options |= {"archive_s3_endpoint": self._url, "archive_s3_ca": self._ca_path}
 
     def create_buckets(self):
         for name in BUCKET_NAMES:
@@ -140,7 +160,8 @@ class S3Backend:
             "--header",
             "x-amz-content-sha256: UNSIGNED-PAYLOAD",
         ]
-        command += [*arguments, "--request", method, f"http://127.0.0.1:{self._port}/{path}"]
+        command += ["--cacert", self._ca_path] if self._ca_path else []
+        command += [*arguments, "--request", method, f"{self._url}/{urllib.parse.quote(path)}"]
         return subprocess.run(command, capture_output=True, text=True)
 
     def list_objects(self, node_name):
@@ -151,6 +172,17 @@ class S3Backend:
     def remove_object(self, node_name, name):
         self._send_request("DELETE", f"{node_name}/{name}").check_returncode()
 
+    def put_site_object(self, key, content, *arguments):
+        path = self.credentials_path.with_name("object")
+        path.write_bytes(content)
+        self._send_request("PUT", f"site/{key}", "--upload-file", path, *arguments).check_returncode()
+
+    def remove_site_object(self, key):
+        self.remove_object("site", key)
+
+    def count_site_objects(self):
+        return len(self.list_objects("site"))
+
     def expire_restore(self, node_name, name):
         """Replaces a restored object by an archived one with the same bytes."""
         path = self.credentials_path.with_name("object")
@@ -159,7 +191,8 @@ class S3Backend:
         self._send_request("PUT", f"{node_name}/{name}", *arguments).check_returncode()
 
     def count_volume_downloads(self):
-        return sum(method == "GET" and path.endswith(".volume") for method, path, _ in self.proxy.requests)
+        requests = self.proxy.requests
+        return sum(method == "GET" and path.endswith(".volume") and status != 404 for method, path, status in requests)
 
     @contextlib.contextmanager
     def inject_faults(self, faults):

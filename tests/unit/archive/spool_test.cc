@@ -1,5 +1,7 @@
 #include "archive/archive_methods.h"
+#include "archive/imported_volume.h"
 #include "archive/spool/remote_store.h"
+#include "common/coding.h"
 #include "unit/archive/archive_cluster.h"
 
 namespace firn {
@@ -204,6 +206,75 @@ TEST_F(SpoolTest, ListingThatKeepsOmittingAVolumeIsReported) {
   GetStore().GetConditions() = {};
   world.RunFor(20s);
   EXPECT_FALSE(GetNodeStatus(kFirstNode).has_storage_error());
+}
+
+TEST_F(SpoolTest, LedgerNamesTheVolumesThatAnOldCatalogAndEachListingOmit) {
+  ArchiveAndStore({{1, 1000}});
+  const sim::DiskImage image = nodes[0]->GetDisk().TakeImage();
+  for (uint64_t number = 2; number <= 40; ++number) {
+    if (number == 36) nodes[0]->Restart();
+    world.RunFor(2s);
+    ArchiveAndStore({{number, 1000}});
+  }
+  nodes[1]->Pause();
+  GetStore().GetConditions().empty_listing_count = 1'000'000;
+  for (const sim::DiskImage& old_image : {image, sim::DiskImage()}) {
+    const uint64_t download_count = GetStore().GetVolumeDownloadCount();
+    RestartWithImage(*nodes[0], old_image);
+    world.RunFor(30s);
+    EXPECT_EQ(GetNodeStatus(kFirstNode).copy_count(), 40);
+    EXPECT_EQ(GetStore().GetVolumeDownloadCount(), download_count);
+  }
+}
+
+TEST_F(SpoolTest, ReleaseGetsNoAnswerFromBeforeItsStart) {
+  ArchiveAndStore({{1, 1000}});
+  ASSERT_EQ(Confirm(kFirstNode, 1), pb::OK);
+  const auto confirm_since = [&](TimePoint time) {
+    return RunOnMover(client.ConfirmCopies(kFirstNode, {GetObject(1)}, 1s, world.GetNow() - time))->front();
+  };
+  GetStore().GetConditions().latency = 3s;
+  world.RunFor(1s);
+  const TimePoint start_time = world.GetNow();
+  EXPECT_TRUE(confirm_since(start_time).is_pending());
+  world.RunFor(3s);
+  EXPECT_EQ(confirm_since(start_time - 100ms).code(), pb::OK);
+  GetStore().GetObjects().erase(GetObjectName(1));
+  EXPECT_EQ(confirm_since(world.GetNow()).code(), pb::UNAVAILABLE);
+}
+
+TEST_F(SpoolTest, NoFaultOfTheBackendMakesASiteObjectBad) {
+  for (uint64_t number : {1, 2}) {
+    const Fid fid = MakeObjectId(number).fid;
+    pb::ArchiveObject& object = shard.objects[fid];
+    object.mutable_id()->set_fid(fid);
+    object.set_size(1000);
+    object.set_checksum(kUnknownChecksum);
+    object.add_locations()->set_node(kFirstNode);
+    pb::SiteObject& site_object = *object.mutable_locations(0)->mutable_site_object();
+    site_object.set_key(fmt::format("site/{}", number));
+    site_object.set_digest_kind(pb::SiteObject::XXH3);
+    AppendBigEndian(*site_object.mutable_digest(), ComputeHash(MakeContent(number, 1000)));
+    AssignSiteVolumes(*object.mutable_locations(), fid);
+    GetStore().GetObjects()[site_object.key()] = MakeContent(number, 1000);
+    ASSERT_EQ(Confirm(kFirstNode, number), pb::OK);
+  }
+  const auto is_online = [&] {
+    return RunOnMover(client.OpenReader(kFirstNode, GetLocation(kFirstNode, 1).volume(), world.GetNow())).ok();
+  };
+  const std::vector<sim::BackendConditions> faults = {{.is_down = true},
+                                                      {.looks_empty = true},
+                                                      {.short_transfer_probability = 1},
+                                                      {.corrupt_transfer_probability = 1},
+                                                      {.false_absence_probability = 1}};
+  for (const sim::BackendConditions& fault : faults) {
+    GetStore().GetConditions() = fault;
+    for (int count = 0; count < 60; ++count, world.RunFor(1s)) ASSERT_FALSE(is_online());
+  }
+  GetStore().GetConditions() = {};
+  for (int count = 0; count < 15 && !is_online(); ++count) world.RunFor(1s);
+  EXPECT_EQ(GetNodeStatus(kFirstNode).cached_bytes(), 1000);
+  ExpectNoBadCopies();
 }
 
 TEST_F(SpoolTest, VolumeThatAppearsAfterTheStartIsRecovered) {
