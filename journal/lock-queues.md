@@ -157,3 +157,47 @@ A waiter that blocks no directory allows 10 s, as before.
 that has not used a file for a minute, and then calls `fchmod` on it, waits for the running writes.
 
 **Left.** Six files still read `/proc/PID/stack` or `wchan` for other purposes, and three list all processes. `scripts/lint` names them and admits no other.
+
+## A bound on the drain, and waiters that send no request
+
+**The drain.** A log of each holder's request showed where the 3 to 9 s go. Writes, writebacks and `fsync` calls leave the queue in under 1 ms each. But one write fails, because its
+thread's previous one has timed out. Its pages are dropped, the mapping fills them again behind the uncommitted writes, and the next holder waits for that fill. In three runs the queue drained in 3.5, 6.2
+and 6.7 s, with 25 to 48 fills of up to 1 s. On a shared file each writeback also asks the shard for the size, and with 300 writers the `chmod` exceeded 30 s.
+
+Each of these waits had a timeout of its own, and their number had none. The holders now share 2 s. After that a write or an `fsync` is refused unsent, a fill fails, a failed write does not wait
+for the drop of its pages, and a writeback is buffered without reading the size or merging.
+
+| The test's duration, one run each at a load average of 50 to 80 | Before | After |
+| --- | --- | --- |
+| 100 writers | 25.3 s; 23.7 to 27.4 s in four more runs | 21.1 s |
+| 600 writers | 32.0 s | 27.9 s |
+| 300 writers, and the file is open on another mount | Failed at 30 s | 22.9 s |
+
+| Option | Outcome |
+| --- | --- |
+| Drop a failed write's pages only after the waiter has passed | Not built. Its bytes are kept out of writebacks until the drop, so later stores to them would be lost for seconds |
+| Restart the faulting thread instead of failing its fill | Not built. It would fault again at once, and needs `ptrace` |
+
+**Cost.** A fill that is in front of the waiter after those 2 s gives SIGBUS at once instead of after 1 s. In the three runs, 93 of 114 fills had timed out anyway.
+
+**Inherited descriptors and cached names.** `fchmod`, `ftruncate` and a `chmod` of a cached name take the lock before any request, so nothing leads from the file to their process.
+
+| Option | Outcome |
+| --- | --- |
+| Search the descendants of the file's callers | Not built. It misses daemons, passed descriptors and cached names |
+| End the caching of a name when its file is opened for writing | Not built. It does nothing for descriptors, and the notification needs the directory's lock |
+| Read the state of all threads, every 8 s while a file stays stalled. Chosen | The call ends after 25 s behind a write of over 35 s |
+
+That brings back the search that the probe had removed, but as the slow path that finds every waiter: a file that is stalled for less than 8 s never starts it. It costs one read of
+`status` for each thread, on workers. The first version took any blocked call on a path for a waiter if the file's name was cached, even one on another file system. Without a
+request of its thread, the path must now end in that name. A waiter that only this search finds counts from the previous one, so it can disturb the writers up to 8 s early. Such a `fchmod` then gives `EAGAIN` if
+the buffered part of the write needs longer than the rest of its 25 s. The search among the file's callers stays, because the throttle and a blocked directory need a waiter within 3 s.
+
+**The slow `link`** did not reproduce. Another process's `link` behind 150 synchronous writers took 13.7 to 15.6 s in four runs, and its `chmod` 13.9 and 14.4 s, half of them with six busy loops on each core.
+From reading, a waiter that five searches in a row find runnable loses its age. Keeping the age was rejected: a thread that repeats one `lseek` would then seem to wait for ever.
+
+**No fix for untraceable callers.** A thread that waits for the lock in `futimens` and one that waits for it in `write` differ only in `/proc/PID/syscall`. Taking both for waiters makes queued writes short, and
+taking neither leaves the `futimens` waiting. The README's two rows are the two sides of that choice.
+
+**The second probe stays.** `InodeProbes` looks as if the notification could replace it. But its `SETATTR` arrives while it holds the lock, and so separates two `write` calls of one thread exactly.
+The notification's result arrives after the lock has passed on, so a loop of appends of unknown length would never show the end of a call.

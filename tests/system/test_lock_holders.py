@@ -30,9 +30,6 @@ THREAD_COUNT = 3
 UNTRACEABLE_DESCRIPTOR_CALL = expect_failure(
     "an untraceable call on a descriptor waits for a whole write", strict=False
 )
-INHERITED_DESCRIPTOR_CALL = expect_failure(
-    "a call on an inherited descriptor waits for a whole write of another process", raises=AssertionError
-)
 BLOCK = b"y" * (3 * MIB)
 
 
@@ -198,6 +195,7 @@ OTHER_PROCESS_CALLS = {
     "link": "os.link('file', 'a/b/c/link')",
     "link_of_descriptor": "os.link(f'/proc/self/fd/{descriptor}', 'a/b/c/link', src_dir_fd=descriptor)",
     "fchmod": "os.fchmod(descriptor, 0o640)",
+    "ftruncate": "os.ftruncate(descriptor, 0)",
 }
 
 
@@ -207,15 +205,16 @@ OTHER_PROCESS_CALLS = {
         ("traceable", "link"),
         ("untraceable", "link"),
         ("traceable", "link_of_descriptor"),
-        pytest.param("traceable", "fchmod", marks=INHERITED_DESCRIPTOR_CALL),
+        ("traceable", "fchmod"),
+        ("traceable", "ftruncate"),
     ],
 )
 def test_call_of_another_process_ends_behind_a_large_write(stopped_cluster, callers, waiter):
     """The write alone would take over 35 s."""
     cluster = stopped_cluster
     cluster.denies_tracing = callers == "untraceable"
-    program = "import os, sys; descriptor = int(sys.argv[1]); print(); input(); "
-    program += f"{OTHER_PROCESS_CALLS[waiter]}; print('done')"
+    program = "import os, sys; descriptor = int(sys.argv[1]); print(); input()\n"
+    program += f"try: {OTHER_PROCESS_CALLS[waiter]}; print(0)\nexcept OSError as error: print(error.errno)"
     with start_with_slow_uploads(cluster), time_calls(cluster) as calls:
         (cluster.mounts[1] / "a/b/c").mkdir(parents=True)
         descriptor = calls.open_file(cluster.mounts[0] / "file", os.O_CREAT | os.O_WRONLY)
@@ -226,14 +225,17 @@ def test_call_of_another_process_ends_behind_a_large_write(stopped_cluster, call
         start_blocking_call(os.write, descriptor, bytes(250 * MIB))
         time.sleep(1)
         os.write(process.stdin.fileno(), b"\n")
-        assert call_within(CALL_TIMEOUT, process.stdout.readline) == b"done\n"
+        error_number = int(call_within(CALL_TIMEOUT, process.stdout.readline))
+    # Unlike a link, a change of attributes must first commit the buffered part of the write.
+    assert error_number in ([0] if waiter.startswith("link") else [0, errno.EAGAIN])
 
 
 def test_chmod_ends_behind_synchronous_writes_that_cannot_be_restarted(cluster):
     assert get_errno_behind_synchronous_writes(cluster, "chmod", os.O_DIRECT) in (0, errno.EAGAIN)
 
 
-def test_chmod_ends_behind_synchronous_writes_to_dirty_mapped_pages(cluster):
+@pytest.mark.parametrize(("writer_count", "is_shared"), [(100, False), (300, True)])
+def test_chmod_ends_behind_synchronous_writes_to_dirty_mapped_pages(cluster, writer_count, is_shared):
     program = """
 import mmap, os, sys, time
 mapping = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 0)
@@ -246,7 +248,9 @@ while not time.sleep(0.002):
     for offset, distance in itertools.product(offsets, (0, 16000)):
         cluster.spawn("prlimit", "--core=0", sys.executable, "-c", program, path, offset + distance)
     with time_calls(cluster) as calls:
-        descriptors = [calls.open_file(path, os.O_RDWR | os.O_SYNC) for _ in range(100)]
+        descriptors = [calls.open_file(path, os.O_RDWR | os.O_SYNC) for _ in range(writer_count)]
+        if is_shared:
+            calls.open_file(cluster.mounts[1] / "file", os.O_RDWR)
         with throttle_process(cluster.get_process("meta-0").pid, 0.4, 0.004):
             for descriptor, offset in zip(descriptors, itertools.cycle(offsets)):
                 start_call(repeat_call, os.pwrite, descriptor, bytes(12 * KIB), offset + 2 * KIB)
@@ -372,7 +376,6 @@ def test_write_that_yields_the_lock_stores_exactly_its_count(stopped_cluster, ca
         assert_same_bytes((mount / "file").read_bytes(), content[:count])
 
 
-@expect_failure("another process's chmod of a cached name waits for a whole write", raises=AssertionError)
 def test_chmod_of_a_cached_name_ends_behind_a_large_write(stopped_cluster):
     """The name is cached just before the write, so the chmod sends no lookup."""
     cluster = stopped_cluster

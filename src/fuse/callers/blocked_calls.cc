@@ -4,10 +4,13 @@
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
+#include <span>
+
 #include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
 #include "fuse/callers/thread_memory.h"
+#include "io/task_scope.h"
 #include "runtime/kernel.h"
 #include "runtime/proc_files.h"
 #include "runtime/worker_pool.h"
@@ -71,6 +74,33 @@ Task<std::vector<BlockedCall>> ListBlockedCalls(pid_t thread, bool includes_proc
     return calls;
   };
   co_return (co_await RunBlockingUntil(GetNow() + kReadTimeout, read_calls)).value_or(std::vector<BlockedCall>());
+}
+
+Task<std::vector<BlockedCall>> ListAllBlockedCalls(std::filesystem::path mount_point) {
+  std::vector<Task<std::vector<BlockedCall>>> reads;
+  for (const pid_t process : co_await RunBlocking([] { return GetKernel().ListProcesses(); })) {
+    if (process != getpid()) reads.push_back(ListBlockedCalls(process, /*includes_process=*/true, mount_point));
+  }
+  co_return co_await JoinBlockedCalls(std::move(reads));
+}
+
+Task<std::vector<BlockedCall>> JoinBlockedCalls(std::vector<Task<std::vector<BlockedCall>>> reads) {
+  std::vector<BlockedCall> calls;
+  for (const std::vector<BlockedCall>& result : co_await WhenAll(std::move(reads)))
+    calls.insert(calls.end(), result.begin(), result.end());
+  co_return calls;
+}
+
+Task<bool> MayUseName(BlockedCall blocked, std::vector<std::string> names) {
+  if (names.empty() || blocked.uses_descriptor || !blocked.call.MayWaitForInode()) co_return false;
+  // The path is the first argument, or follows a directory's descriptor.
+  const auto has_name = [blocked, names = std::move(names)] {
+    return std::ranges::any_of(std::span(blocked.call.arguments).first(2), [&](uint64_t address) {
+      const std::filesystem::path path = ReadPath(blocked.thread, address);
+      return std::ranges::find(names, path.filename().native()) != names.end();
+    });
+  };
+  co_return (co_await RunBlockingUntil(GetNow() + kMemoryReadTimeout, has_name)).value_or(true);
 }
 
 Task<pid_t> FindProcess(pid_t thread) {

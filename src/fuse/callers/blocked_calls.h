@@ -19,6 +19,15 @@ struct BlockedCall {
 // blocks, as it does during an execve.
 Task<std::vector<BlockedCall>> ListBlockedCalls(pid_t thread, bool includes_process, std::filesystem::path mount_point);
 
+// The same for all other processes. Reads one file for each thread of the machine.
+Task<std::vector<BlockedCall>> ListAllBlockedCalls(std::filesystem::path mount_point);
+
+// Runs `reads` concurrently.
+Task<std::vector<BlockedCall>> JoinBlockedCalls(std::vector<Task<std::vector<BlockedCall>>> reads);
+
+// Whether `blocked` is a call on a path whose last component is in `names`. Also true if reading that path blocks.
+Task<bool> MayUseName(BlockedCall blocked, std::vector<std::string> names);
+
 // The process of `thread`, or 0.
 Task<pid_t> FindProcess(pid_t thread);
 

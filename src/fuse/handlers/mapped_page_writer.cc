@@ -95,12 +95,12 @@ Task<> MappedPageWriter::DiscardRange(Fid fid, std::shared_ptr<File> state, Rang
   is_done.Set(true);
 }
 
-Task<> MappedPageWriter::UndoCachedWrite(Fid fid, uint64_t offset, uint64_t length) {
+Task<> MappedPageWriter::UndoCachedWrite(Fid fid, uint64_t offset, uint64_t length, TimePoint deadline) {
   if (!page_cache_.files.HasPages(fid)) co_return;
   page_cache_.files.MarkPagesStale(fid);
   const Future<bool> is_done;
   invalidations_.Spawn(DiscardRange(fid, GetOrCreateFile(fid), {offset, offset + length}, kNoDeadline, is_done));
-  co_await is_done.TakeUntil(GetNow() + kLockedPageTimeout);
+  co_await is_done.TakeUntil(std::min(deadline, GetNow() + kLockedPageTimeout));
 }
 
 Task<Status> MappedPageWriter::HoldWritebacks(File& file, TimePoint deadline) {
@@ -240,7 +240,8 @@ std::vector<MappedPageWriter::Range> MappedPageWriter::FindChanges(const File& f
   return changes;
 }
 
-Task<Status> MappedPageWriter::WritePages(Fid fid, FileHandle file, uint64_t offset, std::string_view data) {
+Task<Status> MappedPageWriter::WritePages(Fid fid, FileHandle file, uint64_t offset, std::string_view data,
+                                          TimePoint read_deadline) {
   client_.RecordMapping(file);
   const std::shared_ptr<File> state = GetOrCreateFile(fid);
   page_cache_.writebacks.RecordWriteBack(fid, offset, data.size(), /*is_alone=*/state->running_write_count == 0);
@@ -249,7 +250,7 @@ Task<Status> MappedPageWriter::WritePages(Fid fid, FileHandle file, uint64_t off
   std::string copy(data);
   while (state->hold_count > 0) co_await state->hold_ended.Wait();
   ++state->running_write_count;
-  const Status status = co_await CommitPages(fid, *state, file, offset, std::move(copy));
+  const Status status = co_await CommitPages(fid, *state, file, offset, std::move(copy), read_deadline);
   page_cache_.writebacks.EndWriteBack(fid, pages);
   --state->running_write_count;
   state->write_finished.NotifyAll();
@@ -271,18 +272,21 @@ bool MappedPageWriter::LacksSnapshot(const File& file, uint64_t offset, uint64_t
 }
 
 // A mapping outlives its descriptor, so no FLUSH need follow. Writebacks that arrive during a commit share the next.
-Task<Status> MappedPageWriter::CommitPages(Fid fid, File& state, FileHandle file, uint64_t offset, std::string data) {
+Task<Status> MappedPageWriter::CommitPages(Fid fid, File& state, FileHandle file, uint64_t offset, std::string data,
+                                           TimePoint read_deadline) {
   std::vector<Range> changes = FindChanges(state, offset, data);
   const WriteOptions options = {.is_writeback = true, .has_unchanged_bytes = LacksSnapshot(state, offset, data.size())};
   if (client_.MayHaveOtherWriter(fid)) {
     // Another mount's truncation has removed the pages beyond the size.
-    const Result<InodeInfo> inode = co_await client_.GetAttributes(Caller(), fid);
+    Caller caller;
+    caller.timeout = std::clamp(read_deadline - GetNow(), Duration::zero(), kRequestTimeout);
+    const Result<InodeInfo> inode = co_await client_.GetAttributes(caller, fid);
     if (inode.ok()) data.resize(std::clamp(inode->attributes.size(), offset, offset + data.size()) - offset);
     std::erase_if(changes, [&](const Range& range) { return range.begin >= data.size(); });
     if (!changes.empty()) changes.back().end = std::min<uint64_t>(changes.back().end, data.size());
   }
   const uint64_t error_count = client_.GetErrorCount(file);
-  FIRN_CO_RETURN_IF_ERROR(co_await WriteChanges(fid, state, file, offset, data, changes, options));
+  FIRN_CO_RETURN_IF_ERROR(co_await WriteChanges(fid, state, file, offset, data, changes, options, read_deadline));
   if (state.is_committing) co_await state.committed.Wait();
   state.is_committing = true;
   const Status status = co_await client_.FlushWritebacks(file, error_count);
@@ -294,11 +298,11 @@ Task<Status> MappedPageWriter::CommitPages(Fid fid, File& state, FileHandle file
 }
 
 Task<Status> MappedPageWriter::WriteChanges(Fid fid, File& state, FileHandle file, uint64_t offset,
-                                            std::string_view data, std::span<const Range> changes,
-                                            WriteOptions options) {
+                                            std::string_view data, std::span<const Range> changes, WriteOptions options,
+                                            TimePoint read_deadline) {
   // After a timeout the ranges are still buffered, because the kernel does not repeat a writeback.
   Status timeout;
-  if (changes.size() > kMaxSeparateRangeCount && !options.has_unchanged_bytes) {
+  if (changes.size() > kMaxSeparateRangeCount && !options.has_unchanged_bytes && GetNow() < read_deadline) {
     Status status = co_await RunMerges(fid, state, file, offset, data, changes);
     if (IsTransient(status.code())) {
       timeout = std::move(status);

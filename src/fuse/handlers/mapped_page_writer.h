@@ -36,8 +36,9 @@ class MappedPageWriter {
   bool MayUndoChange(Fid fid) const { return page_cache_.files.MayBeMappedForWriting(fid); }
   // Precedes a direct write or a hole. The caller drops the range's pages again afterwards.
   Task<Status> PrepareUncachedChange(Fid fid, uint64_t offset, uint64_t length);
-  // Precedes the reply to a failed cached write, whose bytes the kernel has copied into its pages.
-  Task<> UndoCachedWrite(Fid fid, uint64_t offset, uint64_t length);
+  // Precedes the reply to a failed cached write, whose bytes the kernel has copied into its pages. After
+  // `deadline`, the pages are dropped in the background.
+  Task<> UndoCachedWrite(Fid fid, uint64_t offset, uint64_t length, TimePoint deadline);
   // Runs the truncation of an open, during which the kernel does not hold back writebacks.
   Task<Result<pb::Attributes>> RunTruncation(Fid fid, Task<Result<pb::Attributes>> truncation);
   // Writes can run meanwhile too, and no data version is known for those.
@@ -56,8 +57,9 @@ class MappedPageWriter {
   void RecordFill(Fid fid, uint64_t offset, std::string_view data, uint64_t length);
   void RecordCachedWrite(Fid fid, uint64_t offset, std::string_view data);
 
-  // Serves a writeback, and commits it. `data` is not used after the task's first suspension.
-  Task<Status> WritePages(Fid fid, FileHandle file, uint64_t offset, std::string_view data);
+  // Serves a writeback, and commits it. `data` is not used after the task's first suspension. After
+  // `read_deadline`, it buffers the changed bytes without reading the file's size or content first.
+  Task<Status> WritePages(Fid fid, FileHandle file, uint64_t offset, std::string_view data, TimePoint read_deadline);
 
  private:
   struct Range {
@@ -107,9 +109,10 @@ class MappedPageWriter {
   // Returns the ranges of `data` that differ from the snapshots and are not invalid.
   static std::vector<Range> FindChanges(const File& file, uint64_t offset, std::string_view data);
   static bool LacksSnapshot(const File& file, uint64_t offset, uint64_t length);
-  Task<Status> CommitPages(Fid fid, File& state, FileHandle file, uint64_t offset, std::string data);
+  Task<Status> CommitPages(Fid fid, File& state, FileHandle file, uint64_t offset, std::string data,
+                           TimePoint read_deadline);
   Task<Status> WriteChanges(Fid fid, File& state, FileHandle file, uint64_t offset, std::string_view data,
-                            std::span<const Range> changes, WriteOptions options);
+                            std::span<const Range> changes, WriteOptions options, TimePoint read_deadline);
   // Repeats MergeChanges after STALE, for one writeback of the file at a time.
   Task<Status> RunMerges(Fid fid, File& state, FileHandle file, uint64_t offset, std::string_view data,
                          std::span<const Range> changes);

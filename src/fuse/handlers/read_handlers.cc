@@ -97,7 +97,8 @@ Task<Result<std::string>> ReadHandlers::ReadPages(const Request& request, FileHa
   TaskScope scope;
   scope.Spawn(StoreResult(client_.Read(file, offset, length, RestoreMode::kFail), result));
   if (!result.IsReady()) {
-    scope.Spawn(TimeOutAfter(kMinFillTimeout, request.GetInodeLocks().WaitUntilOverdue(fid), result));
+    const Duration min_timeout = std::min(kMinFillTimeout, request.GetInodeLocks().GetDrainDeadline(fid) - GetNow());
+    scope.Spawn(TimeOutAfter(min_timeout, request.GetInodeLocks().WaitUntilOverdue(fid), result));
     scope.Spawn(
         TimeOutAfter(kInspectionDelay, request.GetInodeLocks().WaitUntilWriterIsOverdue(request.GetThread()), result));
   }

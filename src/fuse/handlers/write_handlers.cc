@@ -25,7 +25,8 @@ Task<> WriteHandlers::Write(fuse_req_t handle, fuse_file_info info, uint64_t off
   if (info.writepage != 0) {
     request.HoldPageLocks(/*is_writeback=*/true);
     const TimePoint start_time = GetNow();
-    status = co_await mapped_pages_.WritePages(fid, info.fh, offset, data);
+    status =
+        co_await mapped_pages_.WritePages(fid, info.fh, offset, data, request.GetInodeLocks().GetDrainDeadline(fid));
     const bool is_for_truncation = page_cache_.writebacks.FinishWriteBack(fid, start_time);
     if (!status.ok()) {
       if (is_for_truncation && GetNow() - start_time >= kFileIoTimeout)
@@ -75,7 +76,8 @@ Task<> WriteHandlers::Write(fuse_req_t handle, fuse_file_info info, uint64_t off
       write_calls_.RecordReply(fid);
     }
     if (written_length < length && !files_.at(info.fh).cache.is_direct && (info.flags & O_DIRECT) == 0)
-      co_await mapped_pages_.UndoCachedWrite(fid, offset + written_length, length - written_length);
+      co_await mapped_pages_.UndoCachedWrite(fid, offset + written_length, length - written_length,
+                                             request.GetInodeLocks().GetDrainDeadline(fid));
   }
   if (!status.ok()) co_return request.ReplyToDataRequest(status);
   fuse_reply_write(request.TakeHandle(), written_length);

@@ -8,6 +8,8 @@ namespace {
 
 constexpr Duration kCheckInterval = 100ms;
 constexpr Duration kProcessSearchInterval = 2s;
+// A call on an inherited descriptor or a cached name sends no request, so only a search of all threads finds it.
+constexpr Duration kFullSearchInterval = 8s;
 // Covers the detection of a stall, and the search that follows it.
 constexpr Duration kMaxLinkSearchDelay = 10s;
 // A lock without a request for this long has no queue.
@@ -24,6 +26,8 @@ constexpr Duration kUrgentWait = 13s;
 constexpr Duration kMaxWait = 16s;
 // Applies while the holders' requests succeed. The call's path walk, the drain of the queue and its own request follow.
 constexpr Duration kMaxWaitWithProgress = 21s;
+// The holders in front of an overdue waiter share this time.
+constexpr Duration kMaxDrainDuration = 2s;
 // For the calls that wait for a waiter's directory. Any other waiter allows kRequestTimeout between two successes.
 constexpr Duration kMaxProgressInterval = 3s;
 constexpr Duration kMaxDirectoryWait = 25s;
@@ -126,6 +130,7 @@ Task<> InodeLockMonitor::CheckFiles() {
     co_await Sleep(kCheckInterval);
     bool has_stalled_file = false;
     for (auto& [fid, file] : files_) {
+      if (GetNow() >= file.stall_end) file.stall_start = GetNow();
       const auto is_old = [](TimePoint start_time) { return GetNow() - start_time >= kStallDuration; };
       if (std::ranges::any_of(file.request_start_times, is_old) || queues_.GetProbeAge(fid) >= kStallDuration)
         file.stall_end = GetNow() + kStallRetention;
@@ -158,16 +163,29 @@ void InodeLockMonitor::UpdateContention(Fid fid, File& file) {
   const Duration max_wait = has_progress && !has_dirty_mapping ? kMaxWaitWithProgress : kMaxWait;
   LockContention contention = wait >= kUrgentWait ? kUrgent : file.waiters.empty() ? kNone : kWaiting;
   if (wait >= max_wait || GetNow() < file.overdue_holder_end) contention = kOverdue;
+  file.drain_deadline =
+      contention == kOverdue ? std::min(file.drain_deadline, GetNow() + kMaxDrainDuration) : kNoDeadline;
   // The client forgets the contention of a file that is closed.
   if (contention != kNone || file.contention != kNone) client_.SetLockContention(fid, contention);
   if (std::exchange(file.contention, contention) != contention) file.contention_changed.NotifyAll();
 }
 
 Task<> InodeLockMonitor::SearchForWaiters() {
-  const TimePoint search_time = GetNow();
-  const std::vector<BlockedCall> calls = co_await ListCandidates();
+  TimePoint search_time = GetNow();
+  std::vector<BlockedCall> calls = co_await ListCandidates();
+  TimePoint stall_start = kNoDeadline;
   for (auto& [fid, file] : files_) {
-    if (GetNow() < file.stall_end) UpdateWaiters(fid, file, calls, search_time);
+    if (GetNow() >= file.stall_end) continue;
+    UpdateWaiters(fid, file, calls, search_time, search_time - kProcessSearchInterval);
+    stall_start = std::min(stall_start, file.stall_start);
+  }
+  if (GetNow() - kFullSearchInterval < std::max(stall_start, full_search_time_)) co_return;
+  search_time = GetNow();
+  const TimePoint previous_time = std::exchange(full_search_time_, search_time);
+  calls = co_await ListCandidatesOfAllProcesses();
+  for (auto& [fid, file] : files_) {
+    if (GetNow() >= file.stall_end) continue;
+    UpdateWaiters(fid, file, calls, search_time, std::max(previous_time, file.stall_start - 2 * kStallDuration));
   }
 }
 
@@ -207,13 +225,25 @@ Task<std::vector<BlockedCall>> InodeLockMonitor::ListCandidates() {
       if (process != getpid()) reads.push_back(ListBlockedCalls(process, /*includes_process=*/true, mount_point_));
     }
   }
+  co_return co_await JoinBlockedCalls(std::move(reads));
+}
+
+Task<std::vector<BlockedCall>> InodeLockMonitor::ListCandidatesOfAllProcesses() {
+  std::vector<std::string> cached_names;
+  for (const auto& [fid, file] : files_) {
+    const EntryKey* const key = kernel_cache_.FindGrantedName(fid);
+    if (key != nullptr && GetNow() < file.stall_end) cached_names.push_back(key->second);
+  }
   std::vector<BlockedCall> calls;
-  for (const std::vector<BlockedCall>& result : co_await WhenAll(std::move(reads)))
-    calls.insert(calls.end(), result.begin(), result.end());
+  for (const BlockedCall& blocked : co_await ListAllBlockedCalls(mount_point_)) {
+    if (blocked.fid != 0 || calls_.FindRecord(blocked.thread) != nullptr || co_await MayUseName(blocked, cached_names))
+      calls.push_back(blocked);
+  }
   co_return calls;
 }
 
-void InodeLockMonitor::UpdateWaiters(Fid fid, File& file, std::span<const BlockedCall> calls, TimePoint search_time) {
+void InodeLockMonitor::UpdateWaiters(Fid fid, File& file, std::span<const BlockedCall> calls, TimePoint search_time,
+                                     TimePoint min_start_time) {
   for (auto& [thread, waiter] : file.waiters) ++waiter.miss_count;
   file.directory_wait_start = kNoDeadline;
   // A call that has used a cached name has sent no lookup.
@@ -237,8 +267,8 @@ void InodeLockMonitor::UpdateWaiters(Fid fid, File& file, std::span<const Blocke
       continue;
 
     // The wait began after the thread's last reply, while the file was busy, and since the previous search.
-    TimePoint start_time = std::max({record != nullptr ? record->reply_time : TimePoint(), file.busy_start_time,
-                                     search_time - kProcessSearchInterval});
+    TimePoint start_time =
+        std::max({record != nullptr ? record->reply_time : TimePoint(), file.busy_start_time, min_start_time});
     Waiter& waiter = file.waiters[blocked.thread];
     if (waiter.call == call && (record == nullptr || record->reply_time <= waiter.start_time))
       start_time = waiter.start_time;

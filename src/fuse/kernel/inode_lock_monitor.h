@@ -18,8 +18,8 @@ namespace firn {
 // writes, fsync, page fills and writebacks, which may take any time while no other call waits.
 //
 // A file is stalled while one of its requests, or the probe of its lock, has waited for a second. Only then does the
-// monitor look for waiters, among the file's own callers. The LockContention of the holders rises with the longest
-// wait. See journal/bug-calls-behind-file-locks.md.
+// monitor look for waiters among the file's own callers, and after 8 s among all threads. The LockContention of the
+// holders rises with the longest wait. See journal/bug-calls-behind-file-locks.md.
 class InodeLockMonitor {
  public:
   InodeLockMonitor(Client& client, const NodeTable& nodes, KernelNotifier& notifier, KernelCache& kernel_cache,
@@ -52,6 +52,8 @@ class InodeLockMonitor {
   bool HasWritebacks(Fid fid) const { return files_.at(fid).last_writeback_time.has_value(); }
 
   LockContention GetContention(Fid fid) const;
+  // From this time on, no request that holds a lock of `fid` may wait for anything. kNoDeadline unless it is kOverdue.
+  TimePoint GetDrainDeadline(Fid fid) const { return files_.at(fid).drain_deadline; }
   // Returns once the contention of `fid` is kOverdue. A request on it must be running.
   Task<> WaitUntilOverdue(Fid fid);
   Task<> WaitWhileOverdue(Fid fid);
@@ -79,9 +81,11 @@ class InodeLockMonitor {
     absl::InlinedVector<TimePoint, 2> request_start_times;
     TimePoint busy_start_time;
     TimePoint last_end_time;
-    TimePoint progress_time;       // When a request that has waited for the cluster last succeeded.
+    TimePoint progress_time;  // When a request that has waited for the cluster last succeeded.
+    TimePoint stall_start;
     TimePoint stall_end;           // The file counts as stalled until then.
     TimePoint overdue_holder_end;  // See RecordOverdueHolder.
+    TimePoint drain_deadline = kNoDeadline;
     std::optional<TimePoint> last_writeback_time;
     pid_t last_thread = 0;
     std::optional<pid_t> last_holder;  // The thread of the last finished request that held the inode's lock.
@@ -99,7 +103,11 @@ class InodeLockMonitor {
   Task<> SearchForWaiters();
   // The blocked calls of the threads that have looked up a stalled file, and of the processes that use one.
   Task<std::vector<BlockedCall>> ListCandidates();
-  void UpdateWaiters(Fid fid, File& file, std::span<const BlockedCall> calls, TimePoint search_time);
+  // The blocked calls of any process, but for those that can only be on another file system.
+  Task<std::vector<BlockedCall>> ListCandidatesOfAllProcesses();
+  // A waiter that is new in `calls` has not waited before `min_start_time`.
+  void UpdateWaiters(Fid fid, File& file, std::span<const BlockedCall> calls, TimePoint search_time,
+                     TimePoint min_start_time);
   // A waiter of `file` may hold `lock` since `start_time`.
   void RecordBlockedLock(File& file, Fid lock, TimePoint start_time);
 
@@ -112,6 +120,7 @@ class InodeLockMonitor {
   CallTable& calls_;
   const std::filesystem::path mount_point_;
   TimePoint process_search_time_;
+  TimePoint full_search_time_;
   std::map<Fid, File> files_;
   TaskScope search_;
   TaskScope checker_;
