@@ -10,6 +10,7 @@ owner held a lock itself, because the other holder may be waiting for that one, 
 
 **Cost.** One read of `/proc/PID/syscall` for each byte-range lock. The owner of a lock takes 200 ms to learn of a description's lock on another mount.
 
-**Not covered.** A hidden caller's lock gets no flag; `test_lock_owner_does_not_see_a_closed_lock_of_a_hidden_caller` is an expected failure.
+**Untraceable callers.** Their locks got no flag, which was a guess for the faster answer. An unreadable call now counts as a description's. That costs a process's
+lock the same 200 ms. 40 transactions of SQLite from two such mounts took 0.88 s in both runs, and 0.96 and 1.00 s before.
 
 **Test.** `test_lock_queries.py`.

@@ -7,13 +7,8 @@ import time
 
 import pytest
 
-from support.marks import expect_failure, requires_root
+from support.marks import requires_root
 from test_file_locks import FLOCK_FORMAT
-
-CLOSED_LOCK_IS_REPORTED = expect_failure(
-    "F_GETLK by the owner of another lock reports an OFD lock that an untraceable caller has closed",
-    raises=AssertionError,
-)
 
 
 def check_closed_lock_is_not_reported(directories, timeout=0):
@@ -34,7 +29,7 @@ def test_lock_owner_does_not_see_a_closed_lock(directories):
 
 
 @requires_root
-@pytest.mark.parametrize("timeout", [5, pytest.param(0, marks=CLOSED_LOCK_IS_REPORTED)])
+@pytest.mark.parametrize("timeout", [5, 0])
 def test_lock_owner_does_not_see_a_closed_lock_of_an_untraceable_caller(stopped_cluster, timeout):
     stopped_cluster.denies_tracing = True
     stopped_cluster.start_all()
