@@ -47,7 +47,16 @@ that was gone. In both, the thread's earlier removal had been retried after `EST
 took a later call's source for that retry's target. A retry now ends once its name was absent.
 
 **Open.** One of the next 500 seeds had a stale name. A thread processed its lookup 0.5 s late, which started the dentry's timeout, and then kept the directory's lock
-without a CPU for 0.6 s. Every invalidation of a dentry needs that lock, and the shard waits for only 1 s. No fix short of timeouts of 0 is known. The check still reports it.
+without a CPU for 0.6 s. Every invalidation of a dentry needs that lock, and the shard waits for only 1 s. The check still reports it.
+
+The lock's holder can be any call. `test_starved_caller_leaves_no_stale_name_in_a_locked_directory` uses a listing, and showed the stale name on Linux 7.3 in 4 of 4 runs. These were not built:
+
+| Option | Drawback |
+| --- | --- |
+| Timeouts of 0 | One request for each component of each path |
+| A timeout of 0 only in a lookup that holds the lock | It misses the test's case, and costs each cold directory a request |
+| `FUSE_NOTIFY_INC_EPOCH`, which takes no lock | It needs Linux 6.16. From memory of the source, every dentry then fails its revalidation, which detaches all mounts inside Firn and breaks `getcwd` for a moment |
+| `ESTALE` for the next `GETATTR` of the inode, so that the kernel walks the path again | An `fstat` would return that error, and `O_PATH` sends no such request |
 
 ## Planted bugs
 

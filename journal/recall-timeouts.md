@@ -63,3 +63,19 @@ After a pause of over 30 s, the first attempt went to the former leader and got 
 Checking the file's version afterwards would help only while no other mount writes. Instead, a mutation now waits for a poll if the shard has answered nothing that was sent in the last 25 s. That covers calls on names too.
 
 **Tests.** `coherent_write_test.cc`, `split_write_test.cc`, `test_calls_ahead_of_late_commits.py`, `test_healthy_writers_beside_stat.py`.
+
+## Packet loss at the leader
+
+An audit had one `ETIMEDOUT` from a healthy mount's `close` in 137,305 calls, while a metadata node lost packets. `test_close_succeeds_while_the_leader_loses_packets` showed it in 2 of 8 runs, with a loss of 30% for all
+but the reader. The guess was that the writer had been silent. The shard's log showed its last contact 0 to 100 ms earlier: polls arrived, but the answer to a probe was over 1 s late, as from a slow mount.
+
+**No rule at the shard can fix this kind.** Let a buffered `write` return at time 0, and another mount's `stat` arrive just after it. In one history the writer's mount is then cut off. In the other, the leader's link
+loses the writer's packets for 1.2 s. The leader receives the same messages in both until then, so it acts alike. In the first it must answer within 1.1 s, and without an error. In the second that answer
+misses the write. So buffering, the 1.1 s and D1 cannot all hold under lost messages. The product keeps the first two, and reports the breach of the third to the writer.
+
+| Option | Outcome |
+| --- | --- |
+| Commit each write before it returns | Not built. It is the only complete fix that keeps the guarantees, and costs each write about 2 ms |
+| Wait for the writer's session to expire | Not built. A paused mount would delay other mounts' calls by 30 s |
+| Send each poll through a follower too | Not built. That path ends on the same lossy link, so it only lowers the probability, and doubles the polls |
+| Extend the timeout while the leader's followers are late too | Not built. A busy machine looks the same, so a paused mount would break the 1.1 s there. The first loss has no such evidence |

@@ -14,11 +14,10 @@ All are from reading, unless the row says otherwise.
 | `RENAME_NOREPLACE` can give `EEXIST` for a target that another mount created after it had removed the source, if the caller gets no CPU for over 1 s between its two lookups | `lookup_guard.cc` |
 | Observed: `firn fsck` failed for a minute after the removal of a node whose imported volume had been retired (once; four later attempts did not reproduce it) | |
 | Observed: beside idle drives, a reader waited 14 s behind a large rebuild. One reader can preempt an archive until it gives way to nobody. Restarting all servers after a power cut took up to 62 s at a load average of 100 | |
-| Observed once in 137,305 calls: while one metadata node lost packets, a healthy mount counted as silent for 1.1 s. Another mount's request went on without its buffered appends, and its `close` gave `ETIMEDOUT` although they were stored. That breaks A3 | `recall-timeouts.md` |
 | A `stat` is outdated if it and another mount's change both fit between the permission check of a `truncate` and its request, and no truncation has preceded that one | `bug-stat-beside-truncation.md` |
 | In a cold start beside a dead mount, a change that was in flight still gives `ETIMEDOUT` after 10 s | `bug-cold-start-fails-waiting-calls.md` |
 | A restore's report cannot name files that were created after the backup and never archived | `bug-adopted-name-conflicts.md` |
-| Observed twice in about 35 runs on an overloaded machine: another process's `link` behind 150 synchronous writers of 0.4 s each took over 30 s. It usually waits 21 to 26 s there, and a `chmod` 15 s. The cause of that difference is unknown | `lock-queues.md` |
+| Observed twice in about 35 runs on an overloaded machine, before the drain had a bound: another process's `link` behind 150 synchronous writers took over 30 s. Not reproduced since. A waiter that is runnable without a CPU for 0.5 s loses its age | `lock-queues.md` |
 | A detached or covered mount gives `EIO` for a shortened file if it is read-only or the caller is untraceable | `docs/mount.md` |
 | Of a 32-bit program's calls the mount recognizes only `lseek` and `ftruncate`, and only on x86 | |
 | A queued restore ignores a rejected copy whose node returns on its right disk. An archive node that cannot sync its catalog blocks all purges. A mount without data nodes keeps an exited holder's lock | |
@@ -30,7 +29,6 @@ All are from reading, unless the row says otherwise.
 | A `chmod` behind five or more `fsync` calls that wait for another mount's buffer gives `EAGAIN`. A writer that is paused for 1.4 s beside such a call gets `ETIMEDOUT` at its close (observed) | |
 | A shard accepts the id of a removed chunk; only the client prevents such a commit. A file that is relinked constantly may never finish its project review | |
 | The `open` after a create can still fail for a squashed root. A cross-shard `unlink` returns before its quota is freed | |
-| A name stays cached after another mount's change if one caller gets no CPU for over 1 s, between its lookup's reply and the release of the directory's lock (observed in about one of 2,500 seeds of `firn_mount_sim`) | `kernel-model.md` |
 | Cached names after a suspension, `munmap` before Linux 6.16, and one fault near saturation could not be tested | `unsettled-reports.md` |
 | A wiped metadata node took 67 to 204 s to catch up beside bulk work (observed at a load average of 200) | |
 | A restore of a 0.2.0 backup deletes again what 0.2.0 undeleted after it. A restore adds a missing location without regard to failure domains, and nothing separates two copies that are in one. A drain onto too small nodes may wait without a message. An interrupted import may leave a private directory at 0755 | `bug-archive-copies-in-one-domain.md` |
@@ -56,7 +54,7 @@ All are from reading, unless the row says otherwise.
    pages and an attribute check before reads. An independent test found 14 faults there in half an hour, half of them new. The mount's simulator
    has a model of the kernel, but one without dirty mappings, direct I/O, appends, listings, links and `ptrace`.
 2. **The kernel decides from its cached owner and mode.** The mount refreshes them after another mount's change. That has not run on Linux 6.1.
-3. **The 30 s bound behind a busy file rests on `/proc`.** A probe measures each lock's queue, but only a search of the file's callers tells a waiter
+3. **The 30 s bound behind a busy file rests on `/proc`.** A probe measures each lock's queue, but only a search of the threads tells a waiter
    from a writer; see `lock-queues.md`.
 
 The main job is far from its goal; `cost-of-0.4.0-fixes.md` has the latest figures. The simulator runs no backup, fills no quota or disk under its clients, and its

@@ -10,7 +10,7 @@ import pytest
 from support import partition
 from support.errors import get_errno
 from support.files import MIB
-from support.marks import requires_root
+from support.marks import expect_failure, requires_root
 from support.waiting import start_call, wait_until
 
 pytestmark = [requires_root, pytest.mark.cluster_options(shards=1, meta_threads=1)]
@@ -88,3 +88,22 @@ def test_close_succeeds_beside_frequent_stats(isolatable_cluster):
             get_errno(os.stat, cluster.mounts[1] / "upload")
         upload.result()
         assert {close.result() for close in closes} == {0}
+
+
+@expect_failure("a writer whose polls a lossy leader delays by 1 s counts as paused", strict=False, raises=AssertionError)
+def test_close_succeeds_while_the_leader_loses_packets(isolatable_cluster):
+    """Only the reader's packets reach the leader without loss, so that its calls are in time to miss the buffers."""
+    cluster = isolatable_cluster
+    names = [f"file-{index}" for index in range(40)]
+    stop = threading.Event()
+    writers = [start_call(write_lines, cluster.mounts[1] / name, stop) for name in names]
+    wait_until(lambda: len(os.listdir(cluster.mounts[0])) == len(names), "the creations")
+    match = f"meta skgid != {partition.ISOLATED_GID} tcp dport {partition.get_port(cluster.find_leader())}"
+    with partition.slow_down_packets(cluster, match, delay=0.02, loss_rate=0.3):
+        stats = []
+        for name in names:
+            stats.append(start_call(get_errno, os.stat, cluster.mounts[0] / name))
+            time.sleep(0.1)
+        stop.set()
+        error_numbers = {call.result() for call in writers + stats}
+    assert error_numbers == {0}

@@ -1,11 +1,14 @@
 """Dentries whose names another mount has removed."""
 
+import concurrent.futures
 import contextlib
 import ctypes
 import errno
+import mmap
 import os
 import signal
 import subprocess
+import sys
 import threading
 import time
 
@@ -13,7 +16,7 @@ import pytest
 
 from support.errors import get_errno
 from support.evaluator import start_evaluator
-from support.marks import KERNEL_VERSION, requires_root
+from support.marks import KERNEL_VERSION, expect_failure, requires_root
 from support.metrics import find_free_address, scrape_metrics
 from support.rename import rename_noreplace
 from support.waiting import map_in_parallel, start_blocking_call, start_call, wait_until
@@ -26,6 +29,15 @@ BUSY_PROCESS_COUNT = 10
 DIRECTORY_COUNT = 1500
 MAX_BYTES_PER_DIRECTORY = 400
 SWEPT_INODE_COUNT = 4200
+PIPES = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+LIST_INTO_MAPPING = """
+import ctypes, mmap, os, sys
+directory = os.open(sys.argv[1], os.O_RDONLY)
+mapping = mmap.mmap(os.open(sys.argv[2], os.O_RDONLY), 0, access=mmap.ACCESS_COPY)
+print()
+input()
+ctypes.CDLL(None).getdents64(directory, (ctypes.c_char * len(mapping)).from_buffer(mapping), len(mapping))
+"""
 
 
 @contextlib.contextmanager
@@ -51,6 +63,37 @@ def test_starved_caller_leaves_no_stale_name(cluster):
 @pytest.mark.cluster_options(lease_duration="500ms")
 def test_caller_that_is_starved_beyond_the_lease_leaves_no_stale_name(cluster):
     rename_beside_starved_caller(cluster, delay=0.8)
+
+
+@requires_root
+@pytest.mark.cluster_options(mounts=3)
+@expect_failure("no notification reaches a dentry whose directory is locked", strict=False, raises=AssertionError)
+def test_starved_caller_leaves_no_stale_name_in_a_locked_directory(cluster):
+    """A listing keeps the directory locked while its buffer, a file of the paused third mount, is paged in."""
+    first, second, third = cluster.mounts
+    mount = cluster.get_process("mount-1")
+    (first / "parent/old").mkdir(parents=True)
+    (first / "buffer").write_bytes(bytes(mmap.PAGESIZE))
+    with contextlib.ExitStack() as stack:
+        evaluate_expression = stack.enter_context(start_evaluator(second / "parent"))
+        pid = int(evaluate_expression("os.getpid()"))
+        (second / "parent/old").stat()
+        lister = cluster.spawn(sys.executable, "-uc", LIST_INTO_MAPPING, second / "parent", third / "buffer", **PIPES)
+        lister.stdout.readline()
+        stack.enter_context(cluster.pause(cluster.get_process("mount-2")))
+        os.write(lister.stdin.fileno(), b"\n")
+        time.sleep(KERNEL_TIMEOUT + 0.2)
+        (second / "parent").stat()
+        with cluster.pause(mount):
+            lookup = start_call(evaluate_expression, "os.stat('old')")
+            with starve_process(pid):
+                os.kill(mount.pid, signal.SIGCONT)
+                time.sleep(0.02)
+                os.rename(first / "parent/old", first / "parent/new")
+        lookup.result(30)
+        is_stale = start_call((second / "parent/old").exists)
+        concurrent.futures.wait([is_stale], KERNEL_TIMEOUT)  # The lookup of an absent name waits for the lock.
+    assert not is_stale.result(30)
 
 
 def rename_beside_starved_caller(cluster, delay):
