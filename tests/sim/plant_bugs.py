@@ -124,6 +124,7 @@ MOUNT_BUGS = {
         "if (std::exchange(files_.GetOpenFile(fid).has_new_pages, false))",
         "if (false)",
     ),
+    "refilled_pages_stay": ("fuse/kernel/write_tracker.cc", "|| begin >= end ||", "|| true ||"),
     "attributes_not_invalidated": (
         "fuse/kernel/kernel_cache.cc",
         "if ((lease.bits() & (pb::LEASE_ATTR | pb::LEASE_PERM)) != 0) {",

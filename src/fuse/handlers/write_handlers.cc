@@ -156,9 +156,12 @@ Task<Status> WriteHandlers::WriteData(const Request& request, const fuse_file_in
   }
   if (has_sync_flag && !write.is_direct) files_.at(info.fh).syncing_threads.insert(write.thread);
   co_await page_cache_.writes.FinishWrite(fid, write);
-  // Another mount's change may have had the pages dropped and refilled between the kernel's copy and this request.
-  if (!is_uncached && (write.has_other_writer || client_.MayHaveOtherWriter(fid)))
+  // The pages may have been dropped and refilled between the kernel's copy and this request.
+  if (!is_uncached && (write.has_other_writer || client_.MayHaveOtherWriter(fid))) {
     co_await page_cache_.writes.DropWrittenPages(fid, offset, write.length, request.GetCall().reply_time);
+  } else if (!is_uncached) {
+    co_await page_cache_.writes.DropRefilledPages(fid, offset, write.length, request.GetCall().reply_time);
+  }
   // The write has succeeded, so a failure is for the next call to return.
   if (kind == WriteKind::kContinuation)
     std::ignore = co_await client_.FlushUnderLock(info.fh, FlushMode::kClose, kSyncTimeout);

@@ -99,6 +99,10 @@ struct CachedFile {
   uint64_t update_size = 0;           // To which the running update raises the size.
   std::vector<PageFill> running_fills;
   TimePoint fill_time;  // When the latest fill arrived.
+  // Since the last cached write: the bounds of all fills, and whether the mount may have had pages dropped.
+  uint64_t filled_begin = UINT64_MAX;
+  uint64_t filled_end = 0;
+  bool has_dropped_pages = false;
   std::vector<PageFill> running_writebacks;
   std::optional<Future<int>> content_drop;  // Of all pages, by the latest InvalidateContent that had any.
   std::vector<RangeDrop> range_drops;       // Of the pages that other mounts have changed.

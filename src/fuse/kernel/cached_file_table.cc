@@ -92,6 +92,8 @@ void CachedFileTable::BeginFill(Fid fid, const CachedHandle& handle, const PageF
   file.has_pages = file.has_new_pages = true;
   file.running_fills.push_back(fill);
   file.fill_time = fill.receive_time;
+  file.filled_begin = std::min(file.filled_begin, fill.offset);
+  file.filled_end = std::max(file.filled_end, fill.offset + fill.length);
 }
 
 // A failed read-ahead leaves empty pages, which read(2) fills even beyond the size. Meanwhile it holds the page with

@@ -45,6 +45,8 @@ void WriteTracker::BeginWrite(Fid fid, const PageWrite& write) {
   if (file.resizing_thread == write.thread) file.ConfirmThread(write.thread);
   files_.RecordInodeLock(fid);
   files_.ConfirmAppliedSize(fid);
+  file.has_dropped_pages |= !file.was_written || file.is_marked_stale || files_.IsDroppingPages(fid) ||
+                            file.pending_version != CachedFile::kUnknownVersion;
   file.cached_version = file.pending_version = CachedFile::kUnknownVersion;
   file.has_pages |= !write.is_direct && file.HasReader();
   file.has_new_pages |= file.has_pages && !write.has_other_writer;
@@ -87,6 +89,16 @@ Task<> WriteTracker::DropWrittenPages(Fid fid, uint64_t offset, uint64_t length,
   // A partly written page may have been refilled since the copy too. Otherwise it may be locked until the reply.
   if (files_.GetOpenFile(fid).fill_time >= call_start_time && end - begin != length)
     std::ignore = co_await writebacks_.DropPages(fid, GetNow() + kPartialPageTimeout, offset, length);
+}
+
+// This drop does not set has_dropped_pages. The refill that it causes would otherwise make each later write drop again.
+Task<> WriteTracker::DropRefilledPages(Fid fid, uint64_t offset, uint64_t length, TimePoint call_start_time) {
+  CachedFile& file = files_.GetOpenFile(fid);
+  const uint64_t begin = std::max(offset, std::exchange(file.filled_begin, UINT64_MAX));
+  const uint64_t end = std::min(offset + length, std::exchange(file.filled_end, 0));
+  if (!std::exchange(file.has_dropped_pages, false) || begin >= end || file.fill_time < call_start_time) co_return;
+  const Duration timeout = end % GetPageSize() == 0 ? kInvalidationTimeout : kPartialPageTimeout;
+  co_await notifier_.InvalidatePages(fid, begin, GetNow() + timeout, end - begin);
 }
 
 void WriteTracker::RecordFailedWrite(Fid fid) {

@@ -27,6 +27,8 @@ class WriteTracker {
   // Follows a cached write beside another writer, whose changes the shard reports only for pages that were read. The
   // kernel has copied the data after `call_start_time`.
   Task<> DropWrittenPages(Fid fid, uint64_t offset, uint64_t length, TimePoint call_start_time);
+  // The same for a file without another writer, whose pages stay unless one may have been refilled during the call.
+  Task<> DropRefilledPages(Fid fid, uint64_t offset, uint64_t length, TimePoint call_start_time);
   void RecordFailedWrite(Fid fid);
 
  private:

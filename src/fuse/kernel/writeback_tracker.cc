@@ -24,8 +24,9 @@ Task<Status> WritebackTracker::WriteBackAllPages(Fid fid) {
 
 Task<Status> WritebackTracker::DropPages(Fid fid, TimePoint deadline, uint64_t offset, uint64_t length) {
   if (!files_.HasPages(fid)) co_return Status();
-  if (co_await notifier_.InvalidatePages(fid, offset, deadline, length) != ETIMEDOUT) co_return Status();
-  co_return Status(pb::TIMED_OUT, kWriteBackFailure);
+  const int error_number = co_await notifier_.InvalidatePages(fid, offset, deadline, length);
+  if (CachedFile* file = files_.FindFile(fid)) file->has_dropped_pages = true;
+  co_return error_number == ETIMEDOUT ? Status(pb::TIMED_OUT, kWriteBackFailure) : Status();
 }
 
 void WritebackTracker::EndWriteBack(Fid fid, const PageFill& pages) {
