@@ -1,6 +1,7 @@
 #include "cluster/cluster_map.h"
 
 #include <functional>
+#include <ranges>
 
 #include "cluster/placement.h"
 #include "common/checksum.h"
@@ -10,15 +11,17 @@ namespace firn {
 namespace {
 
 constexpr uint64_t kPlacementGroupCount = 4096;
+constexpr size_t kChunkTargetCount = kReplicaCount + 2;
 constexpr uint32_t kMaxMetaReplicaCount = 5;
 
 // Rendezvous hashing of the chunk's placement group: a new node takes only its own share of the groups.
-std::vector<NodeId> PlaceChunk(const pb::ClusterMap& map, const pb::NodeSet& placement, const ChunkId& chunk) {
+std::vector<NodeId> PlaceChunk(const pb::ClusterMap& map, const pb::NodeSet& placement, const ChunkId& chunk,
+                               size_t node_count = kReplicaCount) {
   std::string group;
   AppendBigEndian(group, chunk.nonce % kPlacementGroupCount);
   std::vector<NodeId> nodes(placement.nodes().begin(), placement.nodes().end());
   std::ranges::sort(nodes, std::greater{}, [&group](NodeId node) { return ComputeHash(group, node); });
-  return ChooseAcrossDomains(map, std::move(nodes), kReplicaCount);
+  return ChooseAcrossDomains(map, std::move(nodes), node_count);
 }
 
 }  // namespace
@@ -149,11 +152,18 @@ std::vector<NodeId> GetChunkReplicas(const pb::ClusterMap& map, const ChunkId& c
   return PlaceChunk(map, *map.chunk_placements().rbegin(), chunk);
 }
 
+std::vector<NodeId> GetChunkTargets(const pb::ClusterMap& map, const ChunkId& chunk) {
+  return PlaceChunk(map, *map.chunk_placements().rbegin(), chunk, kChunkTargetCount);
+}
+
 std::vector<NodeId> GetChunkSources(const pb::ClusterMap& map, const ChunkId& chunk) {
-  std::vector<NodeId> sources = GetChunkReplicas(map, chunk);
-  for (int index = map.chunk_placements_size() - 2; index >= 0; --index) {
-    for (NodeId node : PlaceChunk(map, map.chunk_placements(index), chunk)) {
-      if (!Contains(sources, node)) sources.push_back(node);
+  if (map.chunk_placements_size() == 1) return GetChunkTargets(map, chunk);
+  std::vector<NodeId> sources;
+  for (const size_t node_count : {kReplicaCount, kChunkTargetCount}) {
+    for (const pb::NodeSet& placement : map.chunk_placements() | std::views::reverse) {
+      for (NodeId node : PlaceChunk(map, placement, chunk, node_count)) {
+        if (!Contains(sources, node)) sources.push_back(node);
+      }
     }
   }
   return sources;

@@ -72,7 +72,10 @@ std::vector<NodeId> GetGroupHosts(const pb::ClusterMap& map, ShardId group);
 // The data nodes that should store `chunk`, in the order in which readers try them.
 std::vector<NodeId> GetChunkReplicas(const pb::ClusterMap& map, const ChunkId& chunk);
 
-// GetChunkReplicas, followed by the nodes that may still have `chunk` from an earlier placement.
+// GetChunkReplicas, followed by up to two substitutes, which take `chunk` while a majority of its replicas is down.
+std::vector<NodeId> GetChunkTargets(const pb::ClusterMap& map, const ChunkId& chunk);
+
+// GetChunkTargets, and the nodes that may still have `chunk` from an earlier placement. The replicas come first.
 std::vector<NodeId> GetChunkSources(const pb::ClusterMap& map, const ChunkId& chunk);
 
 // For each data node of the newest placement, the fraction of all chunks that it has a replica of.

@@ -48,7 +48,7 @@ class ReplicatedChunkClient final : public ChunkClient {
     while (true) {
       const uint64_t version = maps_.GetMap().version();
       const Status status =
-          co_await writer_.Write(id, GetChunkReplicas(maps_.GetMap(), id), std::exchange(data, {}), deadline, &data);
+          co_await writer_.Write(id, GetChunkTargets(maps_.GetMap(), id), std::exchange(data, {}), deadline, &data);
       if (status.code() != pb::STALE) co_return status;
       FIRN_CO_RETURN_IF_ERROR(co_await PrepareRetry(version, deadline));
     }

@@ -20,8 +20,8 @@ class ChunkClient {
   virtual ~ChunkClient() = default;
 
   // Stores `data` (1 to kMaxChunkSize bytes) durably on all replicas, or on a majority of them if one is down or
-  // slow. Retries until `deadline`, and after that waits only for requests that make progress. Fails with NO_SPACE,
-  // UNAVAILABLE or TIMED_OUT.
+  // slow. If two are down, as many copies go to substitutes. Retries until `deadline`, and after that waits only for
+  // requests that make progress. Fails with NO_SPACE, UNAVAILABLE or TIMED_OUT.
   virtual Task<Status> WriteChunk(ChunkId id, std::string data, TimePoint deadline) = 0;
 
   // As WriteChunk, for a caller that keeps `data`. An implementation with threads makes its copy on one of them.

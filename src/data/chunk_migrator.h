@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+#include <set>
 #include <vector>
 
 #include "cluster/map_client.h"
@@ -16,7 +18,7 @@ class ChunkMigrator {
   ChunkMigrator(Network& network, NodeId node, ChunkStore& store, const Quarantine<ChunkId>& quarantine,
                 MapClient& maps);
 
-  // Call after each write, which may have been placed by another map.
+  // Call after each write, which may have been placed by another map, or on this node as a substitute.
   void TrackChunk(const ChunkId& id);
 
   // Whether this node has no chunk that is misplaced under `placement_version`.
@@ -28,6 +30,8 @@ class ChunkMigrator {
   uint64_t GetVersion() const { return maps_.GetMap().chunk_placement_version(); }
   bool IsMisplaced(const ChunkId& id) const { return !Contains(GetChunkReplicas(maps_.GetMap(), id), node_); }
   Task<> RunPasses();
+  // Returns once one of silent_nodes_ answers, or the placement is no longer `version`.
+  Task<> WaitForSilentNodes(uint64_t version);
   // These return true if no misplaced chunk remains among those that they cover.
   Task<bool> RunPass();
   Task<bool> DropCopiedChunks(const std::vector<ChunkId>& ids);
@@ -37,8 +41,10 @@ class ChunkMigrator {
   ChunkStore& store_;
   const Quarantine<ChunkId>& quarantine_;
   MapClient& maps_;
-  uint64_t settled_version_ = 0;
-  bool needs_pass_ = false;
+  std::optional<uint64_t> settled_version_ = 0;
+  bool needs_pass_;
+  std::set<NodeId> silent_nodes_;  // In the current pass.
+  bool is_copy_pending_ = false;   // In the current pass, a chunk's replicas have all answered, and one lacks it.
   TaskScope tasks_;
 };
 

@@ -19,6 +19,8 @@ constexpr Duration kMaxHedgeDelay = 500ms;
 constexpr Duration kHedgeDelayPerByte = 10ns;
 // How long the last replica is awaited once a majority lacks the chunk, which usually means a stale layout.
 constexpr Duration kMinorityTimeout = 500ms;
+// The detail of an UNAVAILABLE error if only silent nodes may have the chunk. The caller should check its layout.
+constexpr uint64_t kMayBeRemoved = kAllReplicasAnswered + 1;
 
 }  // namespace
 
@@ -29,7 +31,7 @@ struct ReplicaReader::Round {
   }
   size_t CountErrors() const { return errors.size() - std::ranges::count_if(errors, std::logical_not{}); }
   bool IsAbsentFromMajority() const {
-    // While the placement changes there are more nodes to ask, and any two of them may have the chunk.
+    // With substitutes and earlier placements there are more nodes to ask, and any two of them may have the chunk.
     return CountAnswers(pb::NOT_FOUND) + 1 >= std::max(kReplicaCount, errors.size());
   }
 
@@ -43,7 +45,8 @@ struct ReplicaReader::Round {
     if (CountAnswers(pb::NOT_FOUND) + CountAnswers(pb::CORRUPTED) == errors.size()) {
       return {CountAnswers(pb::CORRUPTED) > 0 ? pb::CORRUPTED : pb::NOT_FOUND, message, kAllReplicasAnswered};
     }
-    return {IsAbsentFromMajority() ? pb::NOT_FOUND : pb::UNAVAILABLE, message};
+    if (IsAbsentFromMajority()) return {pb::NOT_FOUND, message};
+    return {pb::UNAVAILABLE, message, CountAnswers(pb::NOT_FOUND) >= kReplicaCount ? kMayBeRemoved : 0};
   }
 
   const std::vector<NodeId>& replicas;
@@ -60,9 +63,14 @@ Task<Result<std::string>> ReplicaReader::Read(ChunkId id, std::vector<NodeId> re
   request.set_length(length);
   request.set_placement_version(GetPlacementVersion(network_));
   for (Duration timeout = kFirstAttemptTimeout;; timeout = std::min(2 * timeout, kMaxAttemptTimeout)) {
-    std::ranges::partition(replicas, [this](NodeId node) { return !suspects_.Contains(node); });
-    Result<std::string> data = co_await RunRound(request, replicas, timeout, deadline);
+    std::vector<NodeId> nodes;  // The suspects come last.
+    for (const bool is_suspect : {false, true}) {
+      std::ranges::copy_if(replicas, std::back_inserter(nodes),
+                           [&](NodeId node) { return suspects_.Contains(node) == is_suspect; });
+    }
+    Result<std::string> data = co_await RunRound(request, nodes, timeout, deadline);
     if (data.code() != pb::UNAVAILABLE || GetNow() + kRetryDelay >= deadline) co_return data;
+    if (data.status().detail() == kMayBeRemoved) co_return data;
     co_await Sleep(kRetryDelay);
     if (GetPlacementVersion(network_) != request.placement_version()) co_return pb::STALE;
   }

@@ -1,9 +1,14 @@
 #include "data/replica_writer.h"
 
 #include <algorithm>
+#include <optional>
+#include <ranges>
+#include <span>
+#include <utility>
 
 #include <absl/cleanup/cleanup.h>
 
+#include "cluster/placement.h"
 #include "common/limits.h"
 #include "common/retry_delays.h"
 
@@ -34,6 +39,22 @@ struct ReplicaWriter::PendingWrite {
   };
 
   uint64_t GetSize() const { return request.chunks(0).data().size() + kOverheadPerChunk; }
+  std::span<const Replica> GetProperReplicas() const {
+    return std::span(replicas).first(std::min(replicas.size(), kReplicaCount));
+  }
+  size_t GetMajority() const { return GetProperReplicas().size() / 2 + 1; }
+  // Whether the replicas that satisfy `predicate` suffice. With substitutes, they must span two failure domains if the
+  // proper replicas do.
+  bool HasQuorum(const Network& network, const auto& predicate) const {
+    if (std::cmp_greater_equal(std::ranges::count_if(GetProperReplicas(), predicate), GetMajority())) return true;
+    if (std::cmp_less(std::ranges::count_if(replicas, predicate), GetMajority())) return false;
+    const auto spans_domains = [&map = *network.GetClusterMap()](auto&& subset) {
+      std::vector<NodeId> nodes;
+      for (const Replica& replica : subset) nodes.push_back(replica.node);
+      return CountDomainConflicts(map, nodes.front(), nodes) + 1 < nodes.size();
+    };
+    return spans_domains(replicas | std::views::filter(predicate)) || !spans_domains(GetProperReplicas());
+  }
   size_t CountErrors(ErrorCode code) const {
     return std::ranges::count(replicas, code, [](const Replica& replica) { return replica.error.code(); });
   }
@@ -47,38 +68,40 @@ struct ReplicaWriter::PendingWrite {
     return {code, message};
   }
 
-  pb::WriteChunksRequest request;  // Of this chunk alone, so that a large one is sent without a further copy.
-  std::vector<Replica> replicas;
+  pb::WriteChunksRequest request;   // Of this chunk alone, so that a large one is sent without a further copy.
+  std::vector<Replica> replicas;    // The proper ones, and then the substitutes that are in use.
+  std::vector<NodeId> substitutes;  // Not yet in use.
+  const TimePoint start_time = GetNow();
+  std::optional<Duration> first_latency;  // Of the first replica that has stored the chunk.
   bool has_writer = true;
   Notifier changed;
 };
 
-Task<Status> ReplicaWriter::Write(ChunkId id, std::vector<NodeId> replicas, std::string data, TimePoint deadline,
+Task<Status> ReplicaWriter::Write(ChunkId id, std::vector<NodeId> targets, std::string data, TimePoint deadline,
                                   std::string* returned_data) {
   const auto write = std::make_shared<PendingWrite>();
   pb::WriteChunksRequest::Chunk& chunk = *write->request.add_chunks();
   *chunk.mutable_id() = id.ToProto();
   chunk.set_data(std::move(data));
   chunk.set_placement_version(GetPlacementVersion(network_));
-  for (NodeId node : replicas) write->replicas.push_back({.node = node});
+  for (const NodeId node : targets)
+    write->replicas.size() < kReplicaCount ? write->replicas.push_back({node}) : write->substitutes.push_back(node);
   const absl::Cleanup detach = [&write] { write->has_writer = false; };
 
-  const TimePoint start = GetNow();
   const Status status = co_await WaitForMajority(write, deadline);
   if (status.code() == pb::STALE && returned_data != nullptr) *returned_data = chunk.data();
   FIRN_CO_RETURN_IF_ERROR(status);
-  co_await WaitForRemainingReplicas(*write, start, deadline);
+  co_await WaitForRemainingReplicas(*write, deadline);
   co_return Status();
 }
 
 Task<Status> ReplicaWriter::WaitForMajority(const std::shared_ptr<PendingWrite>& write, TimePoint deadline) {
   using State = PendingWrite::State;
-  const size_t majority = write->replicas.size() / 2 + 1;
   while (true) {
-    const size_t stored_count = std::ranges::count(write->replicas, State::kStored, &PendingWrite::Replica::state);
-    if (stored_count >= majority) co_return Status();
+    if (write->HasQuorum(network_, [](const auto& replica) { return replica.state == State::kStored; }))
+      co_return Status();
     for (ErrorCode code : {pb::NO_SPACE, pb::INVALID_ARGUMENT, pb::NOT_PERMITTED}) {
-      if (write->CountErrors(code) + majority > write->replicas.size()) co_return write->MakeError(code);
+      if (write->CountErrors(code) + write->GetMajority() > write->replicas.size()) co_return write->MakeError(code);
     }
     if (write->CountErrors(pb::STALE) > 0 ||
         write->request.chunks(0).placement_version() != GetPlacementVersion(network_)) {
@@ -90,6 +113,9 @@ Task<Status> ReplicaWriter::WaitForMajority(const std::shared_ptr<PendingWrite>&
       continue;
     }
 
+    if (GetSubstitutionTime(*write) <= GetNow()) {
+      for (const NodeId node : std::exchange(write->substitutes, {})) write->replicas.push_back({node});
+    }
     TimePoint wake_time = deadline;
     for (size_t index = 0; index < write->replicas.size(); ++index) {
       PendingWrite::Replica& replica = write->replicas[index];
@@ -101,30 +127,53 @@ Task<Status> ReplicaWriter::WaitForMajority(const std::shared_ptr<PendingWrite>&
         Enqueue(replica.node, {write, index});
       }
     }
-    co_await write->changed.Wait(wake_time);
+    co_await write->changed.Wait(std::min(wake_time, GetSubstitutionTime(*write)));
   }
 }
 
+// A replica is down once it has failed, or has been silent for much longer than another one took. Before any answer,
+// silence may be due to the writer's own link, which further copies would only congest. A full disk is not down.
+TimePoint ReplicaWriter::GetSubstitutionTime(const PendingWrite& write) const {
+  if (write.substitutes.empty()) return kNoDeadline;
+  std::vector<TimePoint> failure_times;
+  bool has_full_disk = false;
+  for (const PendingWrite::Replica& replica : write.replicas) {
+    const auto channel = channels_.find(replica.node);
+    if (replica.error.code() == pb::NO_SPACE) {
+      has_full_disk = true;
+    } else if (replica.state == PendingWrite::State::kStored || channel == channels_.end()) {
+      continue;
+    } else if (!replica.error.ok() || channel->second.timeout_count > 0) {
+      failure_times.push_back(write.start_time);
+    } else if (write.first_latency) {
+      failure_times.push_back(channel->second.last_progress + std::max(kStallDuration, 2 * *write.first_latency));
+    }
+  }
+  const size_t required_count = has_full_disk ? 1 : 2;
+  std::ranges::sort(failure_times);
+  return failure_times.size() < required_count ? kNoDeadline : failure_times[required_count - 1];
+}
+
 // Waiting for a healthy third replica keeps it from falling behind, which repair would have to make up for.
-Task<> ReplicaWriter::WaitForRemainingReplicas(PendingWrite& write, TimePoint start_time, TimePoint deadline) {
-  const Duration majority_latency = GetNow() - start_time;
+Task<> ReplicaWriter::WaitForRemainingReplicas(PendingWrite& write, TimePoint deadline) {
+  const Duration majority_latency = GetNow() - write.start_time;
   deadline = std::min(deadline, GetNow() + std::max(kMinStragglerDelay, 2 * majority_latency));
   for (const PendingWrite::Replica& replica : write.replicas) {
     if (replica.state != PendingWrite::State::kQueued || IsSuspect(replica.node)) continue;
     while (replica.state == PendingWrite::State::kQueued && !IsSuspect(replica.node)) {
       if (!co_await write.changed.Wait(deadline)) suspects_.Add(replica.node);
     }
-    if (late_answers_.RecordAnswer(replica.node, GetNow() - start_time, majority_latency)) suspects_.Add(replica.node);
+    if (late_answers_.RecordAnswer(replica.node, GetNow() - write.start_time, majority_latency))
+      suspects_.Add(replica.node);
   }
 }
 
 bool ReplicaWriter::IsMakingProgress(const PendingWrite& write) const {
   using State = PendingWrite::State;
-  const size_t count = std::ranges::count_if(write.replicas, [this](const PendingWrite::Replica& replica) {
+  return write.HasQuorum(network_, [this](const PendingWrite::Replica& replica) {
     return replica.state == State::kStored ||
            (replica.state == State::kQueued && replica.error.ok() && channels_.at(replica.node).timeout_count == 0);
   });
-  return count > write.replicas.size() / 2;
 }
 
 bool ReplicaWriter::IsSuspect(NodeId node) const {
@@ -192,6 +241,7 @@ Task<> ReplicaWriter::SendBatch(NodeId node, Channel& channel) {
     PendingWrite::Replica& replica = write->replicas[replica_index];
     replica.state = result.ok() ? PendingWrite::State::kStored : PendingWrite::State::kIdle;
     replica.error = result.status();
+    if (result.ok() && !write->first_latency) write->first_latency = GetNow() - write->start_time;
     replica.retry_time = GetNow() + kForegroundRetryDelay;
     write->changed.NotifyAll();
   }

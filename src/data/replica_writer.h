@@ -18,9 +18,9 @@ class ReplicaWriter {
   ReplicaWriter(Network& network, SuspectList& suspects, uint32_t reactor_key = 0)
       : network_(network), suspects_(suspects), reactor_key_(reactor_key) {}
 
-  // The contract is that of ChunkClient::WriteChunk. Fails with STALE if the placement of `replicas` is outdated, and
-  // then sets `returned_data`, unless that is null.
-  Task<Status> Write(ChunkId id, std::vector<NodeId> replicas, std::string data, TimePoint deadline,
+  // The contract is that of ChunkClient::WriteChunk. `targets` are those of GetChunkTargets. Fails with STALE if their
+  // placement is outdated, and then sets `returned_data`, unless that is null.
+  Task<Status> Write(ChunkId id, std::vector<NodeId> targets, std::string data, TimePoint deadline,
                      std::string* returned_data = nullptr);
 
   // Chunk bytes that wait in queues or for a response.
@@ -43,7 +43,9 @@ class ReplicaWriter {
   };
 
   Task<Status> WaitForMajority(const std::shared_ptr<PendingWrite>& write, TimePoint deadline);
-  Task<> WaitForRemainingReplicas(PendingWrite& write, TimePoint start_time, TimePoint deadline);
+  // When the substitutes should get the chunk unless a replica answers before, or kNoDeadline.
+  TimePoint GetSubstitutionTime(const PendingWrite& write) const;
+  Task<> WaitForRemainingReplicas(PendingWrite& write, TimePoint deadline);
   // Whether a majority has the chunk, or has it queued on a channel whose latest request has not timed out.
   bool IsMakingProgress(const PendingWrite& write) const;
   bool IsSuspect(NodeId node) const;

@@ -16,7 +16,7 @@ constexpr int64_t kMaxDrift = 500;
 
 ClusterConfig DrawConfig(Random& random) {
   ClusterConfig config = MakeClusterConfig({.meta_count = random.ChooseOneOf({1U, 3U, 3U, 3U, 3U, 3U, 3U, 4U, 5U, 6U}),
-                                            .data_count = random.ChooseOneOf({3U, 3U, 4U}),
+                                            .data_count = random.ChooseOneOf({3U, 3U, 4U, 5U, 6U}),
                                             .archive_count = 2,
                                             .mover_count = random.ChooseOneOf({1U, 2U, 2U, 3U}),
                                             .shard_count = random.ChooseOneOf({1U, 2U, 2U, 3U, 3U, 4U})});

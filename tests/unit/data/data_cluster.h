@@ -113,13 +113,16 @@ class FakeChunkShard {
   RpcServer server_;
 };
 
-// Three data nodes, a fake shard and a client.
+// Data nodes, a fake shard and a client.
 struct DataCluster {
-  explicit DataCluster(uint64_t seed = 1) : world(seed) { world.RunFor(1s); }
+  explicit DataCluster(uint64_t seed = 1, ClusterConfig cluster_config = MakeConfig(3))
+      : world(seed), config(std::move(cluster_config)) {
+    world.RunFor(1s);
+  }
 
-  static ClusterConfig MakeConfig() {
-    ClusterConfig config =
-        sim::MakeClusterConfig({.meta_count = 1, .archive_count = 0, .mover_count = 0, .shard_count = 1});
+  static ClusterConfig MakeConfig(uint32_t data_count) {
+    ClusterConfig config = sim::MakeClusterConfig(
+        {.meta_count = 1, .data_count = data_count, .archive_count = 0, .mover_count = 0, .shard_count = 1});
     config.purge_delay =
         2min;  // Longer than the waits for a prompt deletion, so that a quarantine cannot pass for one.
     return config;
@@ -177,7 +180,7 @@ struct DataCluster {
   }
 
   sim::World world;
-  ClusterConfig config = MakeConfig();
+  ClusterConfig config;
   sim::Process& meta = world.AddNode(config, 1);
   FakeChunkShard& shard = meta.Own(std::make_unique<FakeChunkShard>(meta.GetNetwork()));
   std::vector<sim::Process*> nodes = world.AddNodes(config, kDataRole, StartDataServer, /*reactor_count=*/2);
