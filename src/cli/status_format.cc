@@ -74,7 +74,10 @@ Json FormatReplica(const pb::StatusReport& report, uint32_t node_id, uint32_t sh
                      {"term", replica.term()},
                      {"applied_index", replica.applied_index()},
                      {"lag", GetHighestAppliedIndex(report, shard) - replica.applied_index()},
-                     {"wait_reason", replica.wait_reason()}});
+                     {"wait_reason", replica.wait_reason()},
+                     {"disputed", replica.is_disputed()},
+                     {"scrub_passes_completed", replica.scrub_passes_completed()},
+                     {"divergences_found", replica.divergences_found()}});
     }
   }
   return object;
@@ -189,6 +192,17 @@ std::set<std::string> ListSlowClients(const pb::StatusReport& report) {
   return names;
 }
 
+// Includes the cluster map, as shard 0.
+std::set<uint32_t> ListDisputedShards(const pb::StatusReport& report) {
+  std::set<uint32_t> shards;
+  for (const pb::NodeReport& node : report.nodes()) {
+    for (const pb::ReplicaStatus& replica : node.meta().replicas()) {
+      if (replica.is_disputed()) shards.insert(replica.shard());
+    }
+  }
+  return shards;
+}
+
 std::set<std::string> ListSlowNodes(const pb::StatusReport& report) {
   std::set<std::string> names;
   for (const pb::NodeReport& node : report.nodes()) {
@@ -244,6 +258,11 @@ void PrintTotals(const Json& status) {
     if (!node.contains("last_write_error")) continue;
     rows.push_back({"Write error", fmt::format("{} cannot store copies: {}", node["name"].get<std::string>(),
                                                node["last_write_error"].get<std::string>())});
+  }
+  for (const Json& shard : status["disputed_shards"]) {
+    rows.push_back({"DISPUTED", fmt::format("the replicas of shard {} differ or are corrupt, and no majority decides; "
+                                            "see the runbook",
+                                            shard.dump())});
   }
   for (const Json& name : status["slow_clients"]) {
     rows.push_back({"Slow client", name.get<std::string>() + " answers late, and gets no leases"});
@@ -357,6 +376,7 @@ Json FormatStatusAsJson(const pb::StatusReport& report) {
                  {"archive", FormatArchive(report, counters)},
                  {"slow_nodes", ListSlowNodes(report)},
                  {"slow_clients", ListSlowClients(report)},
+                 {"disputed_shards", ListDisputedShards(report)},
                  {"cluster_id", report.cluster_id()},
                  {"unreachable_nodes", Json::array()}};
   for (const pb::ShardReport& shard : report.shards()) status["shards"].push_back(FormatShard(report, shard));

@@ -25,6 +25,9 @@ class LeaderContext {
   // shard answers no request, and proposes only history commands.
   virtual Status CheckHistory() const = 0;
 
+  // While it is true, no chunk or archive copy may be called garbage or purged. See raft::Replica::IsDisputed.
+  virtual bool IsDisputed() const = 0;
+
   // Proposes `command` at once, and returns its result as soon as it is applied. An error means that it was not
   // proposed. Leases that it invalidates are revoked in the background, and reads of those keys wait for that.
   virtual Task<Result<pb::CommandResult>> Execute(pb::Command command) = 0;

@@ -66,6 +66,7 @@ class Core {
 
   // Requests; see replica.h and methods.h.
   Result<uint64_t> Propose(std::string command);
+  Status ProposeStateCheck(const pb::StateCheck& check);
   Result<uint64_t> ChangeMembership(NodeId node, MemberRole role);
   void StepTowardMembership(const std::vector<NodeId>& voters, uint64_t epoch, bool may_transfer, TimePoint now);
   void SetElectionFloor(LogPosition position) { election_floor_ = position; }

@@ -138,6 +138,15 @@ Result<uint64_t> Core::Propose(std::string command) {
   return log_.GetLastIndex();
 }
 
+Status Core::ProposeStateCheck(const pb::StateCheck& check) {
+  FIRN_RETURN_IF_ERROR(CheckAcceptsProposal());
+  pb::LogEntry entry;
+  entry.set_term(term_);
+  *entry.mutable_state_check() = check;
+  AppendEntry(std::move(entry));
+  return {};
+}
+
 Result<uint64_t> Core::ChangeMembership(NodeId node, MemberRole role) {
   FIRN_RETURN_IF_ERROR(CheckAcceptsProposal());
   if (node == 0 || node == options_.node || GetMemberRole(GetMembership(), node) == role) {

@@ -17,4 +17,7 @@ inline constexpr Method<pb::CheckpointPage, pb::CheckpointPageResponse> kInstall
 // remaining voters are a majority.
 inline constexpr Method<pb::ForceElectionRequest, pb::Empty> kForceElection{102, "ForceElection", kMetaRole};
 
+// See StateChecker::HandleRequest.
+inline constexpr Method<pb::StateDigestRequest, pb::StateDigest> kGetStateDigest{107, "GetStateDigest", kMetaRole};
+
 }  // namespace firn::methods

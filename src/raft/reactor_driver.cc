@@ -33,6 +33,8 @@ void ReactorDriver::StartServing() {
                     [this](const CallContext&, pb::CheckpointPage& page) { return InstallCheckpointPage(page); });
   server_->Register(methods::kForceElection,
                     [this](const CallContext&, pb::ForceElectionRequest& request) { return ForceElection(request); });
+  server_->Register(methods::kGetStateDigest,
+                    [this](const CallContext&, pb::StateDigestRequest& request) { return GetStateDigest(request); });
 }
 
 void ReactorDriver::Post(Function<void()> callback) {
@@ -103,6 +105,12 @@ Task<Result<pb::Empty>> ReactorDriver::ForceElection(const pb::ForceElectionRequ
   FIRN_CO_RETURN_IF_ERROR(replica);
   FIRN_CO_RETURN_IF_ERROR((*replica)->ForceElection(request));
   co_return pb::Empty();
+}
+
+Task<Result<pb::StateDigest>> ReactorDriver::GetStateDigest(const pb::StateDigestRequest& request) {
+  const Result<ReplicaDriver*> replica = FindReplica(request.group());
+  FIRN_CO_RETURN_IF_ERROR(replica);
+  co_return (*replica)->GetChecker().HandleRequest(request);
 }
 
 }  // namespace firn::raft

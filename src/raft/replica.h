@@ -103,6 +103,12 @@ class Replica {
   // which case nothing proves that their disks are the right ones.
   virtual uint64_t GetPredecessorTerm() const = 0;
 
+  // True while this replica's store is corrupt or differs from another, and no majority decides which is right. Nothing
+  // may then be deleted on its word. See raft/state_checker.h.
+  virtual bool IsDisputed() const = 0;
+  // True once a majority has another state. The replica is then suspended for good, and its host must replace it.
+  virtual bool IsDiverged() const = 0;
+
   virtual uint64_t GetAppliedIndex() const = 0;
   virtual NodeId GetLeaderHint() const = 0;
   virtual pb::ReplicaStatus GetStatus() const = 0;

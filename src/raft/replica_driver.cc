@@ -34,7 +34,12 @@ constexpr Duration kCorruptCheckpointDelay = 5s;
 
 ReplicaDriver::ReplicaDriver(Environment& environment, WriteAheadLog& wal, ReactorDriver& reactor,
                              ReplicaOptions options)
-    : environment_(environment), wal_(wal), reactor_(reactor), options_(std::move(options)) {}
+    : environment_(environment),
+      wal_(wal),
+      reactor_(reactor),
+      options_(std::move(options)),
+      checker_(environment, reactor.GetNetwork(), options_, *this,
+               [this](const pb::StateCheck& check) { return ProposeStateCheck(check); }) {}
 
 Task<Result<std::unique_ptr<Replica>>> ReplicaDriver::Start(Environment& environment, WriteAheadLog& wal,
                                                             ReactorDriver& reactor, ReplicaOptions options) {
@@ -77,6 +82,12 @@ Result<uint64_t> ReplicaDriver::Propose(std::string command) {
   return core_->Propose(std::move(command));
 }
 
+Status ReplicaDriver::ProposeStateCheck(const pb::StateCheck& check) {
+  ScheduleFlush();
+  core_->SetDiskFull(wal_.IsFull());
+  return core_->ProposeStateCheck(check);
+}
+
 Task<Status> ReplicaDriver::WaitForReadLease(TimePoint deadline) {
   while (!HasReadLease()) {
     if (!core_->IsLeader()) co_return MakeNotLeaderError();
@@ -109,7 +120,7 @@ void ReplicaDriver::StepTowardMembership(const std::vector<NodeId>& voters, uint
 
 void ReplicaDriver::SetSuspended(bool is_suspended) {
   ScheduleFlush();
-  core_->SetSuspended(is_suspended, GetNow());
+  core_->SetSuspended(is_suspended || IsDiverged(), GetNow());
 }
 
 Status ReplicaDriver::ForceElection(const pb::ForceElectionRequest& request) {
@@ -132,6 +143,7 @@ pb::ReplicaStatus ReplicaDriver::GetStatus() const {
   status.set_wait_reason(core_->GetWaitReason(loop_.GetNow()));
   *status.mutable_membership() = core_->GetMembership();
   status.set_is_membership_committed(applied_index_ >= core_->GetMembershipIndex());
+  checker_.FillStatus(status);
   return status;
 }
 
@@ -194,12 +206,14 @@ void ReplicaDriver::ApplyCommittedEntries() {
   }
   if (leading_term_ != 0 && !IsLeading()) {
     leading_term_ = 0;
+    checker_.StopLeading();
     options_.state_machine->StopLeading();
     ScheduleFlush();
   }
   if (leading_term_ == 0 && core_->IsLeader() && applied_index_ >= core_->GetTermStartIndex()) {
     leading_term_ = core_->GetTerm();
     options_.state_machine->StartLeading(leading_term_);
+    checker_.StartLeading();
   }
   if (!was_current_ && core_->IsCurrent()) {
     was_current_ = true;
@@ -220,6 +234,7 @@ void ReplicaDriver::ApplyNextEntry() {
   if (entry.has_command()) return options_.state_machine->Apply(applied_index_, entry.command(), batch_);
   if (entry.has_membership()) PutMembership(batch_, entry.membership());
   options_.store->Write(batch_);
+  if (entry.has_state_check()) checker_.HandleEntry(applied_index_, entry.state_check());
 }
 
 void ReplicaDriver::HandleRewriteRequest() {
@@ -236,6 +251,11 @@ Task<> ReplicaDriver::RewriteLog() {
 }
 
 Task<> ReplicaDriver::RunCheckpointTransfer(NodeId follower, pb::CheckpointHeader header) {
+  if (!checker_.MayCopyTo(follower)) {
+    co_await Sleep(kCorruptCheckpointDelay);
+    core_->EndCheckpoint(follower, header);
+    co_return ScheduleFlush();
+  }
   spdlog::info("shard {}: sending a checkpoint at index {} to node {}", options_.group, header.last_index(), follower);
   const std::unique_ptr<KeyValueReader> snapshot = options_.store->CreateSnapshot();
   const Status status = co_await SendCheckpoint(reactor_.GetNetwork(), {follower, options_.group}, *core_, header,

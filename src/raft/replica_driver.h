@@ -5,6 +5,7 @@
 #include "raft/checkpoint.h"
 #include "raft/core.h"
 #include "raft/replica.h"
+#include "raft/state_checker.h"
 #include "raft/wal.h"
 
 namespace firn::raft {
@@ -32,6 +33,8 @@ class ReplicaDriver final : public Replica, private WriteAheadLog::Listener {
   void SetAbsentVoter(NodeId node) override { core_->SetAbsentVoter(node); }
   bool AreAllVotersCurrent() override { return IsLeading() && core_->AreAllVotersCurrent(GetNow()); }
   uint64_t GetPredecessorTerm() const override { return core_->GetPredecessorTerm(); }
+  bool IsDisputed() const override { return checker_.IsDisputed(); }
+  bool IsDiverged() const override { return checker_.IsDiverged(); }
   uint64_t GetAppliedIndex() const override { return applied_index_; }
   NodeId GetLeaderHint() const override { return core_->GetLeader(); }
   pb::ReplicaStatus GetStatus() const override;
@@ -41,6 +44,7 @@ class ReplicaDriver final : public Replica, private WriteAheadLog::Listener {
   void Receive(NodeId sender, pb::RaftMessage& message);
   pb::CheckpointPageResponse ReceiveCheckpointPage(pb::CheckpointPage& page);
   Status ForceElection(const pb::ForceElectionRequest& request);
+  StateChecker& GetChecker() { return checker_; }
 
   // The two halves of a flush. Between them the reactor starts the write and sends the messages.
   void QueueOutput();
@@ -55,6 +59,7 @@ class ReplicaDriver final : public Replica, private WriteAheadLog::Listener {
   // True between StartLeading and the loss of leadership, which precedes StopLeading.
   bool IsLeading() const { return core_->IsLeader() && leading_term_ == core_->GetTerm(); }
   Status MakeNotLeaderError() const;
+  Status ProposeStateCheck(const pb::StateCheck& check);
   void ScheduleFlush();
   void ApplyNextEntry();
   void HandleInstalledCheckpoint();
@@ -79,6 +84,7 @@ class ReplicaDriver final : public Replica, private WriteAheadLog::Listener {
   WriteBatch batch_;
 
   Notifier lease_changed_;
+  StateChecker checker_;
   TaskScope tasks_;
 };
 

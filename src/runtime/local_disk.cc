@@ -9,6 +9,7 @@
 #include <cerrno>
 
 #include "common/limits.h"
+#include "runtime/corrupt_store.h"
 #include "runtime/local_file.h"
 #include "runtime/rocksdb_store.h"
 #include "runtime/worker_pool.h"
@@ -248,6 +249,13 @@ class LocalDisk final : public Disk {
 
   Task<Status> RemoveStore(std::string path) override {
     return pools_.bulk.Run([path = root_ / path] { return RemoveDirectoryAtomically(path); });
+  }
+
+  Task<Status> DiscardStore(std::string path) override {
+    return pools_.bulk.Run([path = root_ / path] {
+      std::error_code error;
+      return std::filesystem::exists(path, error) || error ? DiscardCorruptStore(path) : Status();
+    });
   }
 
  private:

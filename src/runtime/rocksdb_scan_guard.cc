@@ -10,19 +10,26 @@
 namespace firn {
 namespace {
 
-thread_local const std::string* scanned_store_path = nullptr;
+thread_local const RocksDbScanGuard* current_guard = nullptr;
 
-void AbortIfScanFailed(const rocksdb::Status& status) {
-  if (status.ok() || scanned_store_path == nullptr) return;
-  if (status.IsCorruption()) MarkStoreCorrupt(*scanned_store_path);
-  AbortProcess("a store scan cannot read a table file: " + status.ToString());
+void ReportToGuard(const rocksdb::Status& status) {
+  if (!status.ok() && current_guard != nullptr) current_guard->HandleFailure(status);
 }
 
 }  // namespace
 
-RocksDbScanGuard::RocksDbScanGuard(const std::string& store_path)
-    : outer_store_path_(std::exchange(scanned_store_path, &store_path)) {}
-RocksDbScanGuard::~RocksDbScanGuard() { scanned_store_path = outer_store_path_; }
+RocksDbScanGuard::RocksDbScanGuard(const std::string& store_path, rocksdb::Status* output_error)
+    : store_path_(store_path), output_error_(output_error), outer_guard_(std::exchange(current_guard, this)) {}
+RocksDbScanGuard::~RocksDbScanGuard() { current_guard = outer_guard_; }
+
+void RocksDbScanGuard::HandleFailure(const rocksdb::Status& status) const {
+  if (output_error_ != nullptr) {
+    *output_error_ = status;
+    return;
+  }
+  if (status.IsCorruption()) MarkStoreCorrupt(store_path_);
+  AbortProcess("a store scan cannot read a table file: " + status.ToString());
+}
 
 // No public interface of RocksDB 7.8 reports a checksum mismatch, so the linker's --wrap option redirects the calls of
 // two internal functions; see cmake/dependencies.cmake. The link fails if either symbol is missing from the library.
@@ -33,7 +40,7 @@ rocksdb::IOStatus ReadBlockOrAbort(void* fetcher) asm("__wrap_" FIRN_ROCKSDB_REA
 
 rocksdb::IOStatus ReadBlockOrAbort(void* fetcher) {
   rocksdb::IOStatus status = ReadBlock(fetcher);
-  AbortIfScanFailed(status);
+  ReportToGuard(status);
   return status;
 }
 
@@ -42,7 +49,7 @@ void* CreateErrorIterator(const rocksdb::Status& status, void* arena) asm("__rea
 void* CreateErrorIteratorOrAbort(const rocksdb::Status& status, void* arena) asm("__wrap_" FIRN_ROCKSDB_ERROR_ITERATOR);
 
 void* CreateErrorIteratorOrAbort(const rocksdb::Status& status, void* arena) {
-  AbortIfScanFailed(status);
+  ReportToGuard(status);
   return CreateErrorIterator(status, arena);
 }
 

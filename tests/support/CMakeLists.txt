@@ -13,3 +13,6 @@ set_target_properties(firn_disk_faults PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMA
 add_executable(firn-next ${PROJECT_SOURCE_DIR}/src/common/versions.cc)
 target_compile_definitions(firn-next PRIVATE FIRN_NEXT_RELEASE)
 target_link_libraries(firn-next firn_cli)
+
+add_executable(firn_delete_records delete_records.cc)
+target_link_libraries(firn_delete_records firn_runtime)

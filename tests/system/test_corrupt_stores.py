@@ -16,7 +16,8 @@ FILE_SIZE = 8 * KIB
 FILE_COUNT = 11_000
 FULL_TABLE_FILE_SIZE = 31 * MIB
 
-pytestmark = pytest.mark.cluster_options(shards=1, meta_nodes=3, leader_balancing_delay="1s")
+# A scrub would find the corruption before the scans under test do.
+pytestmark = pytest.mark.cluster_options(shards=1, meta_nodes=3, leader_balancing_delay="1s", meta_scrub_interval="0s")
 
 
 def find_extent_table(node):

@@ -165,6 +165,8 @@ void UpOptions::AddTo(CLI::App& command) {
               "A node that is silent for this time is replaced by a spare; 0 never replaces");
   AddQuantity(command, "--leader-balancing-delay", &ClusterConfig::leader_balancing_delay,
               "A shard that is healthy for this time returns to its preferred leader; 0 never moves a leader");
+  AddQuantity(command, "--meta-scrub-interval", &ClusterConfig::meta_scrub_interval,
+              "The shortest pause between two comparisons of a shard's replicas; 0 never compares");
   AddQuantity(command, "--fast-tier-capacity", &ClusterConfig::fast_tier_capacity,
               "File data that the data nodes may hold; 0 selects the size of their disks");
   AddCount(command, "--high-watermark", &ClusterConfig::high_watermark_percent,

@@ -227,6 +227,7 @@ Task<Result<pb::Empty>> ObjectService::ReportLostChunks(const pb::ReportLostChun
 pb::Verdict ObjectService::GetVerdict(const pb::ObjectId& object) const {
   const ShardState& state = context_.GetState();
   if (FindObjectOwner(state, object)) return pb::VERDICT_LIVE;
+  if (context_.IsDisputed()) return pb::VERDICT_PENDING;
   return IsAttemptRunning(state, object) || HasPurgeRecord(state, object) ? pb::VERDICT_PENDING : pb::VERDICT_GARBAGE;
 }
 

@@ -42,7 +42,7 @@ Task<> Purger::Run(PurgeQueue queue) {
   std::string cursor = GetPurgeQueuePrefix(queue);
   while (true) {
     co_await Sleep(kPollInterval);
-    while (context_.GetState().header().counters().pending_purges() > 0) {
+    while (context_.GetState().header().counters().pending_purges() > 0 && !context_.IsDisputed()) {
       Batch batch = ReadDueRecords(queue, cursor);
       if (!batch.command.has_finish_purges()) break;
       if (!(co_await Purge(std::move(batch.command))).ok()) break;

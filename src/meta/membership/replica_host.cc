@@ -50,6 +50,7 @@ pb::MetaNodeStatus ReplicaHost::GetStatus() const {
   for (const auto& [group, entry] : replicas_) {
     pb::ReplicaStatus& replica = *status.add_replicas() = entry.replica->GetReplica().GetStatus();
     replica.set_is_halted(!entry.replica->IsHistoryConfirmed());
+    if (divergence_counts_.contains(group)) replica.set_divergences_found(divergence_counts_.at(group));
   }
   for (const auto& [group, former] : former_replicas_) {
     if (former.replica) *status.add_former_replicas() = former.replica->GetReplica().GetStatus();
@@ -106,6 +107,19 @@ Task<Status> ReplicaHost::DeleteReplica(ShardId group) {
   co_await host_.DeleteLog(group);
   FIRN_CO_RETURN_IF_ERROR(co_await environment_.disk->RemoveStore(GetStorePath(group)));
   absent_groups_.insert(group);
+  co_return Status();
+}
+
+// The store goes first, because a crash in between must not bring it back.
+Task<Status> ReplicaHost::DiscardDivergedReplicas() {
+  while (!diverged_groups_.empty()) {
+    const ShardId group = *diverged_groups_.begin();
+    if (replicas_.erase(group) > 0) ++divergence_counts_[group];
+    former_replicas_.erase(group);
+    FIRN_CO_RETURN_IF_ERROR(co_await environment_.disk->DiscardStore(GetStorePath(group)));
+    co_await host_.DeleteLog(group);
+    diverged_groups_.erase(group);
+  }
   co_return Status();
 }
 
@@ -198,12 +212,13 @@ Task<> ReplicaHost::WatchFormerReplicas() {
 Task<> ReplicaHost::FollowMap() {
   while (true) {
     const SharedMap map = map_;
-    Status status = co_await RetireUnassignedReplicas(*map);
+    Status status = co_await DiscardDivergedReplicas();
+    if (status.ok()) status = co_await RetireUnassignedReplicas(*map);
     if (status.ok()) status = co_await StartAssignedReplicas(*map);
     if (!status.ok()) {
       spdlog::error("cannot apply version {} of the cluster map: {}", map->version(), status.ToString());
       co_await Sleep(kBackgroundRetryDelay);
-    } else if (map == map_ &&
+    } else if (map == map_ && diverged_groups_.empty() &&
                std::ranges::none_of(former_replicas_, [](const auto& former) { return former.second.is_superseded; })) {
       co_await map_changed_.Wait();
     }
@@ -215,6 +230,7 @@ Task<> ReplicaHost::ReconcileGroups() {
     bool is_changing = false;
     for (auto& [group, entry] : replicas_) {
       const pb::GroupPlacement& placement = map_->groups(static_cast<int>(group));
+      if (entry.replica->GetReplica().IsDiverged() && diverged_groups_.insert(group).second) map_changed_.NotifyAll();
       is_changing |= ReconcileMembership(entry, placement);
       is_changing |= PassToFailoverSuccessor(group, entry);
       ReconcileLeadership(entry, placement);

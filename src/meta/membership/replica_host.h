@@ -79,6 +79,8 @@ class ReplicaHost {
 
   Task<Result<std::unique_ptr<HostedReplica>>> StartReplica(const pb::ClusterMap& map, ShardId group);
   Task<Status> DeleteReplica(ShardId group);
+  // StartAssignedReplicas then starts empty ones, which their groups treat as those of a wiped disk.
+  Task<Status> DiscardDivergedReplicas();
   Task<Status> StartAssignedReplicas(const pb::ClusterMap& map);
   Task<> SuspendReplica(const pb::ClusterMap& map, ShardId group);
   Task<Status> RetireUnassignedReplicas(const pb::ClusterMap& map);
@@ -106,7 +108,9 @@ class ReplicaHost {
   std::map<ShardId, Entry> replicas_;
   std::map<ShardId, FormerReplica> former_replicas_;
   Notifier replica_retired_;
-  std::set<ShardId> absent_groups_;  // Known to have nothing on this disk.
+  std::set<ShardId> absent_groups_;    // Known to have nothing on this disk.
+  std::set<ShardId> diverged_groups_;  // Their replicas have yet to be discarded.
+  std::map<ShardId, uint64_t> divergence_counts_;
   TimePoint next_transfer_time_;
   Notifier map_changed_;
   Notifier goal_changed_;  // The map or the health.

@@ -1,5 +1,8 @@
 #include "meta/server/chunk_service.h"
 
+#include <algorithm>
+#include <functional>
+
 #include "data/data_methods.h"
 #include "meta/state/garbage.h"
 
@@ -60,6 +63,10 @@ Task<Result<pb::ReadChunkEventsResponse>> ChunkService::ReadEvents(const CallCon
                return response.events_size() < kMaxBatchSize;
              });
   response.set_next_sequence(request.sequence() + response.events_size());
+  if (core_.IsDisputed()) {  // A later inventory comparison finds these chunks.
+    auto& events = *response.mutable_events();
+    events.erase(std::remove_if(events.begin(), events.end(), std::mem_fn(&pb::ChunkEvent::is_removed)), events.end());
+  }
   co_return response;
 }
 
@@ -83,8 +90,9 @@ Task<Result<pb::CheckChunksResponse>> ChunkService::CheckChunks(const CallContex
   for (const pb::ChunkId& chunk : request.chunks()) {
     // Only a history that was given up can have issued this epoch. No entry can fence it, or commit it.
     const bool is_from_lost_history = response.position().generation() > 0 && chunk.epoch() > core_.GetAppliedIndex();
-    response.add_verdicts(is_from_lost_history ? pb::VERDICT_GARBAGE
-                                               : GetChunkVerdict(core_.GetState(), ChunkId::FromProto(chunk)));
+    const pb::Verdict verdict =
+        is_from_lost_history ? pb::VERDICT_GARBAGE : GetChunkVerdict(core_.GetState(), ChunkId::FromProto(chunk));
+    response.add_verdicts(verdict == pb::VERDICT_GARBAGE && core_.IsDisputed() ? pb::VERDICT_PENDING : verdict);
   }
   co_return response;
 }

@@ -51,6 +51,7 @@ class LeaderCore final : public LeaderContext {
   const ShardState& GetState() const override { return resources_.state_machine.GetState(); }
   Task<Status> ConfirmLeadership() override;
   Status CheckHistory() const override;
+  bool IsDisputed() const override { return resources_.replica.IsDisputed(); }
   Task<Result<pb::CommandResult>> Execute(pb::Command command) override;
   Task<> WaitForRevocations(pb::Lease lease) override;
 

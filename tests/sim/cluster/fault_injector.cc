@@ -15,6 +15,7 @@ namespace firn::sim {
 namespace {
 
 constexpr Duration kResignationBound = 10s;
+constexpr Duration kRebuildBound = 60s;
 
 }  // namespace
 
@@ -64,6 +65,11 @@ void FaultInjector::Start() {
   if (profile == FaultProfile::kSingle && context_.scenario.config.meta_replica_count == 5 &&
       context_.scenario.mean_change_interval == 0s) {
     enabled_faults_.insert(enabled_faults_.end(), enabled_faults_.size(), &Self::FailTwoMetaServers);
+  }
+  if (profile == FaultProfile::kSingle && context_.scenario.config.meta_scrub_interval <= 3s &&
+      GetNodesWithRole(context_.scenario.config, kMetaRole).size() >= 3 &&
+      context_.scenario.mean_change_interval == 0s) {
+    enabled_faults_.insert(enabled_faults_.end(), 2, &Self::DivergeReplica);
   }
   faults_.Spawn(TakeDiskImages());
   faults_.Spawn(profile == FaultProfile::kSingle ? InjectSequentially() : InjectConcurrently());
@@ -415,6 +421,36 @@ Task<> FaultInjector::CorruptDisk() {
       LogFault(fmt::format("flipped bit at offset {} of {}", offset, path), *server);
       disk.FlipBit(path, offset, random_.GetBelow(8));
     }
+  }
+}
+
+// The record is in no table, so the replica's answers stay right until it is rebuilt. A checkpoint can spread it.
+Task<> FaultInjector::DivergeReplica() {
+  const std::string key = "~stray";
+  const pb::ClusterMap map = MakeInitialMap(context_.scenario.config);
+  const auto group = static_cast<ShardId>(random_.GetBelow(map.groups_size()));
+  const std::vector<NodeId> hosts = GetGroupHosts(map, group);
+  const std::string path = fmt::format("shard-{}", group);
+  Process& server = world_.GetNode(random_.Choose(hosts));
+  MemoryStore* store = server.GetDisk().FindStore(path);
+  if (store == nullptr) co_return;
+  LogFault("stray record in " + path, server);
+  has_diverged_replica_ = true;
+  WriteBatch batch;
+  batch.Put(key, std::to_string(fault_count_));
+  store->Write(batch);
+  // An image with the record would bring it back during a later fault.
+  const absl::Cleanup replace_images = [&] {
+    for (const NodeId node : hosts) images_[node] = world_.GetNode(node).GetDisk().TakeImage();
+  };
+  const auto get_record = [&](NodeId node) {
+    const MemoryStore* replica = world_.GetNode(node).GetDisk().FindStore(path);
+    return replica == nullptr ? "absent store" : replica->Get(key);
+  };
+  const auto differs = [&](NodeId node) { return get_record(node) != get_record(hosts.front()); };
+  for (const TimePoint deadline = GetNow() + kRebuildBound; std::ranges::any_of(hosts, differs);
+       co_await Sleep(100ms)) {
+    if (GetNow() > deadline) ReportViolation("{} of {} is not rebuilt", path, server.GetName());
   }
 }
 

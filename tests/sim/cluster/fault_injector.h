@@ -31,6 +31,7 @@ class FaultInjector {
   // Restarts `server` with an empty disk. For a cluster that has repaired all earlier losses.
   void WipeServer(Process& server);
 
+  bool HasDivergedReplica() const { return has_diverged_replica_; }
   bool HasCorruptedArchive() const { return has_corrupted_archive_; }
   bool HasShrunkDataDisk() const { return has_shrunk_data_disk_; }
   uint64_t GetFaultCount() const { return fault_count_; }
@@ -82,6 +83,7 @@ class FaultInjector {
   Task<> DegradeDisk();
   Task<> ReplaceDisk();
   Task<> CorruptDisk();
+  Task<> DivergeReplica();
   Task<> FailClient();
   Task<> KeepClientSlow(const Process& process);
   Duration GetSlowClientDelay(const Message& message);
@@ -118,6 +120,7 @@ class FaultInjector {
   Notifier message_sent_;
   Process* next_victim_ = nullptr;
   std::map<Role, const Process*> damaged_servers_;
+  bool has_diverged_replica_ = false;
   bool has_corrupted_archive_ = false;
   bool has_shrunk_data_disk_ = false;
   uint64_t fault_count_ = 0;

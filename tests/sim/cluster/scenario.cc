@@ -34,6 +34,7 @@ ClusterConfig DrawConfig(Random& random) {
   config.archive_volume_size = random.ChooseOneOf({16 * kKiB, kGiB});
   // Most files of a run are small, and the data nodes need their share of them.
   config.max_inline_file_size = random.ChooseOneOf({0, 0, 0, 64, 3000, 8192});
+  config.meta_scrub_interval = random.ChooseOneOf<Duration>({3s, 3s, 20s, 10min});
   config.inline_data_capacity = random.ChooseOneOf({16 * kKiB, kGiB});
   config.feature_level = random.Draw(0.3) ? kFirstFeatureLevel : GetHighestFeatureLevel();
   if (CheckMetaReplicaCount(5, config.feature_level, GetNodesWithRole(config, kMetaRole).size()).ok() &&

@@ -92,6 +92,7 @@ class Simulation {
     if (scenario_.fault_profile == FaultProfile::kUnlimited && world_.GetRandom().Draw(0.3))
       injector_.RestartAllServers();
     WaitForQuiescence();
+    CheckStateVerdicts();
     CheckAndRemoveQuotas();
     if (scenario_.fault_profile == FaultProfile::kUnlimited && world_.GetRandom().Draw(0.3)) {
       history_faults.RunOnWrongMetadata();
@@ -144,6 +145,18 @@ class Simulation {
   void WaitForRepairs() {
     WaitForLeaders();
     WaitUntil([this] { return DescribeFsckErrors(); }, kRepairTimeout);
+  }
+
+  // No fault but FaultInjector::DivergeReplica may make digests differ.
+  void CheckStateVerdicts() {
+    if (injector_.HasDivergedReplica()) return;
+    const std::vector<NodeId> nodes = GetNodesWithRole(config_, kMetaRole);
+    for (const pb::NodeReport& node : world_.Run(CollectNodeReports(world_.GetNetwork(), config_, nodes))) {
+      for (const pb::ReplicaStatus& replica : node.meta().replicas()) {
+        if (replica.is_disputed() || replica.is_diverged() || replica.divergences_found() != 0)
+          ReportViolation("{} doubts the intact replica {}", node.name(), replica.ShortDebugString());
+      }
+    }
   }
 
   void CheckAndRemoveQuotas() {
