@@ -49,6 +49,8 @@ class StopCheck {
       const char* reason = remaining_nodes_.contains(node) ? "is catching up" : "does not answer";
       if (remaining_nodes_.contains(node) && remaining_nodes_.at(node)->archive().has_storage_error())
         reason = "cannot reach its volumes";
+      if (remaining_nodes_.contains(node) && remaining_nodes_.at(node)->data().is_failing_writes())
+        reason = "cannot write to its disk";
       if (full_nodes_.contains(node)) reason = "has a full disk";
       const pb::MapNode* entry = FindNode(map_, node);
       reasons.push_back(fmt::format("{} {}", entry != nullptr ? entry->name() : std::to_string(node),
@@ -103,7 +105,8 @@ class StopCheck {
     std::ranges::copy_if(nodes, std::back_inserter(lacking_nodes), [&](NodeId node) {
       if (!remaining_nodes_.contains(node)) return true;
       const pb::NodeReport& report = *remaining_nodes_.at(node);
-      return CountRepairs((report.*get_status)()) != 0 || report.archive().has_storage_error();
+      return CountRepairs((report.*get_status)()) != 0 || report.archive().has_storage_error() ||
+             report.data().is_failing_writes();
     });
     return lacking_nodes;
   }

@@ -127,6 +127,7 @@ Json FormatNode(const pb::StatusReport& report, const pb::NodeReport& node) {
   if (node.has_data()) object.update(FormatScalars(node.data()));
   if (node.has_archive()) object.update(FormatScalars(node.archive()));
   if (!node.archive().last_write_error().empty()) object["last_write_error"] = node.archive().last_write_error();
+  if (node.data().is_failing_writes()) object["last_write_error"] = node.data().last_write_error();
   if (node.archive().has_storage_error()) object["storage_error"] = node.archive().storage_error();
   return object;
 }

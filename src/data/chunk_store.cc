@@ -102,6 +102,13 @@ Task<Status> ChunkStore::Write(std::vector<ChunkWrite> writes) {
   FIRN_CO_RETURN_IF_ERROR(co_await space_guard_.Admit(size));
   const Status status = co_await writer_.Write(std::move(writes));
   if (!status.ok()) spdlog::error("cannot store {} bytes of chunks: {}", size, status.ToString());
+  write_monitor_.RecordResult(status);
+  ScheduleMaintenance();
+  co_return status;
+}
+
+Task<Status> ChunkStore::ProbeDisk() {
+  const Status status = co_await writer_.WriteProbe();
   ScheduleMaintenance();
   co_return status;
 }
@@ -239,6 +246,7 @@ Task<Result<pb::DataNodeStatus>> ChunkStore::GetStatus() {
   status.set_available_bytes(space->available_bytes);
   status.set_chunks_collected(removed_chunk_count_);
   status.set_bad_chunks_found(bad_chunk_count_);
+  write_monitor_.FillStatus(status);
   co_return status;
 }
 

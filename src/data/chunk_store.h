@@ -7,6 +7,7 @@
 
 #include "data/chunk_index.h"
 #include "data/segment_writer.h"
+#include "data/write_monitor.h"
 #include "storage/space_guard.h"
 
 namespace firn {
@@ -55,10 +56,13 @@ class ChunkStore {
   ChunkId GetScrubCursor() const { return ChunkId::FromProto(index_->GetSummary().scrub_cursor()); }
   void SetScrubCursor(const ChunkId& id) { index_->SetScrubCursor(id); }
 
+  const WriteMonitor& GetWriteMonitor() const { return write_monitor_; }
+
   // Only the fields that concern the store.
   Task<Result<pb::DataNodeStatus>> GetStatus();
 
  private:
+  Task<Status> ProbeDisk();
   Task<Status> Recover();
   Task<Status> ReplaySegment(SegmentId segment);
   Task<Result<std::vector<SegmentEntry>>> ReadSegment(SegmentId segment, uint64_t offset, std::string& bytes);
@@ -94,6 +98,7 @@ class ChunkStore {
   uint64_t removed_chunk_count_ = 0;
   bool needs_maintenance_ = true;
   Notifier maintenance_scheduled_;
+  WriteMonitor write_monitor_{[this] { return ProbeDisk(); }};
   TaskScope tasks_;
 };
 

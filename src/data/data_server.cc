@@ -104,6 +104,7 @@ class DataServer final : public Service {
 
   Task<> FillHeartbeat(pb::Heartbeat& heartbeat) {
     const bool is_reconciling = std::ranges::any_of(followers_, &ShardFollower::IsReconciling);
+    heartbeat.set_write_failure_duration_ms(ToMilliseconds(store_->GetWriteMonitor().GetFailureDuration()));
     heartbeat.set_retains_items(quarantine_.IsRetaining() && (quarantine_.GetItemCount() > 0 || is_reconciling));
     if (migrator_.IsSettled(reconciled_placement_version_) && repairer_.GetPendingCount() == 0 && !is_reconciling) {
       heartbeat.set_settled_placement_version(reconciled_placement_version_);

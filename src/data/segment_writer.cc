@@ -6,6 +6,7 @@ namespace firn {
 namespace {
 
 constexpr uint64_t kLargeChunkSize = 1 * kMiB;
+constexpr uint64_t kProbeSize = 4 * kKiB;
 constexpr uint64_t kMaxGroupSize = 4 * kMiB;
 constexpr uint64_t kSharedSegmentSize = 16 * kMiB;
 
@@ -30,6 +31,13 @@ Task<Status> SegmentWriter::Write(std::vector<ChunkWrite> writes) {
   if (tasks.size() == 1) co_return co_await tasks.front();
   for (const Status& status : co_await WhenAll(std::move(tasks))) FIRN_CO_RETURN_IF_ERROR(status);
   co_return Status();
+}
+
+Task<Status> SegmentWriter::WriteProbe() {
+  const SegmentId segment = index_.AllocateSegment();
+  const Status status = co_await WriteOwnSegment(segment, std::string(1, '\0'), std::string(kProbeSize, '\0'));
+  index_.SealSegment(segment);
+  co_return status;
 }
 
 bool SegmentWriter::TrySeal(SegmentId segment) {

@@ -30,6 +30,9 @@ class SegmentWriter {
   // Always writes, even a chunk that is present: an earlier copy may be bad.
   Task<Status> Write(std::vector<ChunkWrite> writes);
 
+  // Creates and syncs a segment without chunks, which is then reclaimed.
+  Task<Status> WriteProbe();
+
   // Seals `segment` if it is the shared one and no write is in progress. Returns whether it is sealed.
   bool TrySeal(SegmentId segment);
 

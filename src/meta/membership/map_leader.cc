@@ -89,12 +89,15 @@ ClusterHealth MapLeader::AssessHealth() const {
     const auto contact = contacts_.find(node.id());
     const bool has_reported = contact != contacts_.end();
     const Duration silence = GetNow() - (has_reported ? contact->second.time : first_seen_times_.at(node.id()));
+    Duration outage = silence;
     if (silence < kLivenessTimeout) {
-      if (has_reported) health.heartbeats[node.id()] = &contact->second.heartbeat;
-    } else if (node.state() != pb::NODE_ACTIVE ||
-               (config_.replacement_delay > 0s && silence >= config_.replacement_delay)) {
-      health.dead_nodes.insert(node.id());
+      if (!has_reported) continue;
+      health.heartbeats[node.id()] = &contact->second.heartbeat;
+      outage = std::chrono::milliseconds(contact->second.heartbeat.write_failure_duration_ms());
+      if (outage < kLivenessTimeout) continue;
     }
+    if (node.state() != pb::NODE_ACTIVE || (config_.replacement_delay > 0s && outage >= config_.replacement_delay))
+      health.dead_nodes.insert(node.id());
   }
   return health;
 }

@@ -28,7 +28,7 @@ struct ClusterHealth {
   }
 
   std::map<NodeId, const pb::Heartbeat*> heartbeats;
-  // Silent for replacement_delay, or silent and draining. Nothing waits for them.
+  // Silent or failing writes, for replacement_delay or while draining. Nothing waits for them.
   std::set<NodeId> dead_nodes;
 };
 

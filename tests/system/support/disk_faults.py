@@ -1,6 +1,7 @@
 """Disk faults: at run time through tests/support/disk_faults.cc, and by editing the files of a stopped process."""
 
 import contextlib
+import errno
 from pathlib import Path
 
 
@@ -20,6 +21,10 @@ class DiskFaults:
 
     def inject(self, fault, value, *processes):
         return self._inject_at(fault, value, [process.data_dir for process in processes])
+
+    def fail_segment_syncs(self, process):
+        """The index of the data node stays writable, so its process goes on."""
+        return self._inject_at("fail_sync", errno.EIO, [Path(process.data_dir) / "segments"])
 
     def delay_replies(self, milliseconds):
         """Stalls each mount between making a reply and writing it to the kernel."""

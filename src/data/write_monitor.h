@@ -1,0 +1,56 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "common/function.h"
+#include "common/result.h"
+#include "io/task_scope.h"
+#include "proto/data.pb.h"
+
+namespace firn {
+
+// Tracks whether a data node's disk refuses writes. Meanwhile it repeats `probe`, because a node that has been replaced
+// gets no other write that could show its recovery.
+class WriteMonitor {
+ public:
+  explicit WriteMonitor(Function<Task<Status>()> probe) : probe_(std::move(probe)) {}
+
+  // A full disk is not a failing one.
+  void RecordResult(const Status& status) {
+    if (status.ok()) failure_start_time_.reset();
+    if (status.ok() || status.code() == pb::NO_SPACE) return;
+    ++failure_count_;
+    last_error_ = status.ToString();
+    if (!failure_start_time_) failure_start_time_ = GetNow();
+    if (probes_.GetTaskCount() == 0) probes_.Spawn(RunProbes());
+  }
+
+  // For how long all writes have failed.
+  Duration GetFailureDuration() const { return failure_start_time_ ? GetNow() - *failure_start_time_ : 0s; }
+
+  void FillStatus(pb::DataNodeStatus& status) const {
+    status.set_writes_failed(failure_count_);
+    status.set_is_failing_writes(failure_start_time_.has_value());
+    if (failure_start_time_) status.set_last_write_error(last_error_);
+  }
+
+ private:
+  static constexpr Duration kProbeInterval = 2s;
+
+  Task<> RunProbes() {
+    while (true) {
+      co_await Sleep(kProbeInterval);
+      if (!failure_start_time_) co_return;
+      RecordResult(co_await probe_());
+    }
+  }
+
+  Function<Task<Status>()> probe_;
+  std::optional<TimePoint> failure_start_time_;
+  std::string last_error_;
+  uint64_t failure_count_ = 0;
+  TaskScope probes_;
+};
+
+}  // namespace firn
