@@ -159,6 +159,7 @@ Task<pb::StatusReport> CollectStatus(Network& network, const ClusterConfig& conf
 
   pb::StatusReport report;
   report.set_cluster_id(config.cluster_id);
+  *report.mutable_maintenance() = map->maintenance();
   for (pb::ShardReport& shard : co_await WhenAll(std::move(shard_tasks))) *report.add_shards() = std::move(shard);
   for (const pb::NodeReport& node : nodes) {
     pb::NodeReport& added = *report.add_nodes() = node;

@@ -148,8 +148,11 @@ pb::ArchiveObject CopyRepairer::DescribeObject(const ObjectId& id) const {
 
 Task<> CopyRepairer::RebuildVolume(NodeId peer, VolumeId volume, std::vector<CopyToRead> copies) {
   Status status;
-  for (const std::span<const CopyToRead> batch : transfer_.SplitIntoBatches(copies)) {
+  for (const std::span<const CopyToRead> batch : transfer_.SplitIntoBatches(copies, pacer_.GetBandwidth())) {
     if (status.ok()) {
+      uint64_t byte_count = 0;
+      for (const CopyToRead& copy : batch) byte_count += copy.size;
+      co_await pacer_.Reserve(byte_count);
       const Result<TransferResult> result = co_await transfer_.TransferBatch(peer, volume, batch, {});
       status = result.status();
       if (result.ok()) repaired_count_ += result->stored_ids.size();

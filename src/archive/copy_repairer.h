@@ -9,6 +9,7 @@
 #include "cluster/shard_router.h"
 #include "storage/due_queue.h"
 #include "storage/loss_tracker.h"
+#include "storage/rebuild_pacer.h"
 
 namespace firn {
 
@@ -66,6 +67,7 @@ class CopyRepairer {
   std::map<ObjectId, CopyToRead> objects_;  // Queued or in progress.
   std::map<ObjectId, Takeover> takeovers_;  // For some of objects_.
   std::set<NodeId> full_nodes_;
+  RebuildPacer pacer_{router_};
   DueQueue<ObjectId> queue_;
   LossTracker<ObjectId> losses_{router_, [this](const ObjectId& id) { return !NeedsRebuild(id); }};
   uint64_t repaired_count_ = 0;

@@ -152,8 +152,10 @@ Task<> CopyTransfer::QueryNode(NodeId node, std::vector<pb::ArchiveObject>& obje
   objects = std::move(remaining_objects);
 }
 
-std::vector<std::span<const CopyToRead>> CopyTransfer::SplitIntoBatches(std::span<const CopyToRead> copies) const {
-  const uint64_t max_bytes = std::min(kMaxBatchBytes, config_.archive_bandwidth * kMaxBatchSeconds);
+std::vector<std::span<const CopyToRead>> CopyTransfer::SplitIntoBatches(std::span<const CopyToRead> copies,
+                                                                        uint64_t byte_limit) const {
+  uint64_t max_bytes = std::min(kMaxBatchBytes, config_.archive_bandwidth * kMaxBatchSeconds);
+  if (byte_limit != 0) max_bytes = std::min(max_bytes, byte_limit);
   std::vector<std::span<const CopyToRead>> batches;
   while (!copies.empty()) {
     size_t count = 0;

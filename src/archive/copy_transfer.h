@@ -54,8 +54,9 @@ class CopyTransfer {
   // Takes each of `objects` from the first of `nodes` that confirms its copy.
   Task<CopySources> FindSources(std::vector<NodeId> nodes, std::vector<pb::ArchiveObject> objects);
 
-  // Each batch takes a few seconds, or is one larger copy.
-  std::vector<std::span<const CopyToRead>> SplitIntoBatches(std::span<const CopyToRead> copies) const;
+  // Each batch takes a few seconds, or is one larger copy. A `byte_limit` other than 0 can make them smaller.
+  std::vector<std::span<const CopyToRead>> SplitIntoBatches(std::span<const CopyToRead> copies,
+                                                            uint64_t byte_limit = 0) const;
 
   // Holds a drive on `source` and one on this node, which needs two drives if it is the source itself. A copy that
   // cannot be read is left out of the result, and marked as bad on `source`. A preemptible transfer fails with

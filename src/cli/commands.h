@@ -24,6 +24,7 @@ void AddVolumeCommand(CLI::App& app, ExitStatus& exit_status);
 void AddBackendCommand(CLI::App& app, ExitStatus& exit_status);
 void AddNodeCommand(CLI::App& app, ExitStatus& exit_status);
 void AddUpgradeCommand(CLI::App& app, ExitStatus& exit_status);
+void AddMaintenanceCommand(CLI::App& app, ExitStatus& exit_status);
 void AddShardCommand(CLI::App& app, ExitStatus& exit_status);
 void AddBackupCommand(CLI::App& app, ExitStatus& exit_status);
 void AddAcceptHistoryCommand(CLI::App& app, ExitStatus& exit_status);

@@ -9,6 +9,7 @@
 #include <absl/strings/str_join.h>
 
 #include "admin/wait_reason.h"
+#include "cli/maintenance_format.h"
 #include "cli/user_names.h"
 #include "cluster/config_file.h"
 #include "cluster/fast_tier_usage.h"
@@ -219,7 +220,7 @@ std::string DescribeWait(const Json& wait) {
 
 std::string FormatBytes(const Json& value) { return FormatApproximateSize(value.get<uint64_t>()); }
 
-void PrintTotals(const Json& status) {
+void PrintTotals(const Json& status, const pb::MaintenanceSettings& maintenance) {
   const Json& hsm = status["hsm"];
   const Json& fast_tier = status["fast_tier"];
   const Json& archive = status["archive"];
@@ -260,6 +261,7 @@ void PrintTotals(const Json& status) {
     rows.push_back({"Write error", fmt::format("{} cannot store copies: {}", node["name"].get<std::string>(),
                                                node["last_write_error"].get<std::string>())});
   }
+  std::ranges::move(ListMaintenanceRows(maintenance), std::back_inserter(rows));
   for (const Json& shard : status["disputed_shards"]) {
     rows.push_back({"DISPUTED", fmt::format("the replicas of shard {} differ or are corrupt, and no majority decides; "
                                             "see the runbook",
@@ -378,6 +380,7 @@ Json FormatStatusAsJson(const pb::StatusReport& report) {
                  {"slow_nodes", ListSlowNodes(report)},
                  {"slow_clients", ListSlowClients(report)},
                  {"disputed_shards", ListDisputedShards(report)},
+                 {"maintenance", FormatMaintenanceAsJson(report.maintenance())},
                  {"cluster_id", report.cluster_id()},
                  {"unreachable_nodes", Json::array()}};
   for (const pb::ShardReport& shard : report.shards()) status["shards"].push_back(FormatShard(report, shard));
@@ -390,7 +393,7 @@ Json FormatStatusAsJson(const pb::StatusReport& report) {
 
 void PrintStatusAsText(const pb::StatusReport& report) {
   const Json status = FormatStatusAsJson(report);
-  PrintTotals(status);
+  PrintTotals(status, report.maintenance());
   std::cout << '\n';
   PrintShards(status["shards"]);
   std::cout << '\n';

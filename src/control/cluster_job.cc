@@ -1,6 +1,7 @@
 #include "control/cluster_job.h"
 
 #include "admin/fsck.h"
+#include "admin/maintenance.h"
 #include "admin/status.h"
 #include "admin/upgrade.h"
 #include "control/path_report.h"
@@ -36,12 +37,22 @@ Task<> ReportUpgrade(ClusterJobContext context, pb::UpgradeRequest request) {
   context.output.AddEvent(event);
 }
 
+Task<> ChangeMaintenance(ClusterJobContext context, pb::MaintenanceRequest request) {
+  Result<pb::MaintenanceSettings> settings =
+      co_await RequestMaintenance(context.network, context.config, std::move(request));
+  if (!settings.ok()) co_return context.output.AddError({}, settings.code(), settings.status().message());
+  pb::JobEvent event;
+  *event.mutable_maintenance() = *std::move(settings);
+  context.output.AddEvent(event);
+}
+
 Task<> SelectJob(const ClusterJobContext& context, const Caller& caller, Fid directory, const pb::JobOptions& options) {
   if (options.has_paths()) return ReportPaths(context.client, caller, options.paths(), context.output);
   if (options.has_volumes()) return RunVolumeJob(context.network, context.config, options.volumes(), context.output);
   if (options.has_quota()) return RunQuotaJob(context.client, caller, directory, options.quota(), context.output);
   if (options.has_queue()) return ReportQueue(context.client, context.config, caller, context.output);
   if (options.has_upgrade()) return ReportUpgrade(context, options.upgrade());
+  if (options.has_maintenance()) return ChangeMaintenance(context, options.maintenance());
   if (options.has_fsck()) return ReportFsck(context, options.fsck().verify_content());
   return ReportClusterStatus(context);
 }

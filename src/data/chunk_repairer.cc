@@ -51,7 +51,9 @@ Task<> ChunkRepairer::RunRepairs() {
 
 Task<> ChunkRepairer::RepairChunk(ChunkId id) {
   chunks_in_progress_.insert(id);
+  co_await pacer_.Reserve(kMaxChunkSize);
   Result<std::string> data = co_await FetchChunk(id);
+  pacer_.Refund(kMaxChunkSize - (data.ok() ? std::min<uint64_t>(data->size(), kMaxChunkSize) : 0));
   Status status = data.status();
   const bool is_lost = status.detail() == kAllReplicasAnswered;
   const bool was_fetched = data.ok();

@@ -8,6 +8,7 @@
 #include "data/replica_reader.h"
 #include "storage/due_queue.h"
 #include "storage/loss_tracker.h"
+#include "storage/rebuild_pacer.h"
 
 namespace firn {
 
@@ -50,6 +51,7 @@ class ChunkRepairer {
   StoreFunction store_chunks_;
   SuspectList suspects_;
   ReplicaReader reader_;
+  RebuildPacer pacer_{router_};
   DueQueue<ChunkId> queue_;
   std::set<ChunkId> chunks_in_progress_;
   DueQueue<ChunkId> lost_chunks_;

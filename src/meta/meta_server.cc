@@ -122,6 +122,7 @@ class MetaServer final : public Service {
   Task<Result<pb::MetaNodeStatus>> GetNodeStatus() {
     pb::MetaNodeStatus status;
     *status.mutable_health() = health_->GetHealth();
+    *status.mutable_maintenance() = environment_.reactors.front().network->GetClusterMap()->maintenance();
     for (const size_t index : used_reactors_) {
       status.MergeFrom(co_await runner_.RunOnReactor(index, GetReactorStatus(index)));
     }

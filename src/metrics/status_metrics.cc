@@ -96,6 +96,8 @@ class Scrape {
     const auto node = WaitForResponse(StartQuery(methods::kGetMetaNodeStatus));
     if (!node) return;
     AddHealth(node->health());
+    AddFields("firn_maintenance_", node->maintenance(), {});
+    AddSample("firn_maintenance_windows", "Failure domains in maintenance", {}, node->maintenance().windows_size());
     std::map<ShardId, std::future<std::optional<pb::ShardStatus>>> queries;
     for (const pb::ReplicaStatus& replica : node->replicas()) {
       AddFields("firn_replica_", replica, MakeShardLabels(replica.shard()));

@@ -99,6 +99,9 @@ class ControlHandler : public IoctlHandler {
     if (options.has_upgrade() && options.upgrade().finalizes() && !is_privileged) {
       return Status(pb::NOT_PERMITTED, "only root may finalize an upgrade");
     }
+    if (options.has_maintenance() && !is_privileged) {
+      return Status(pb::NOT_PERMITTED, "only root may change the maintenance settings");
+    }
     if (options.has_volumes() && !options.volumes().has_list() && !is_privileged) {
       return Status(pb::NOT_PERMITTED, "only root may repack or retire volumes");
     }

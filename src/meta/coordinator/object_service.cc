@@ -6,6 +6,7 @@
 #include "io/task_scope.h"
 #include "meta/batch_size.h"
 #include "meta/coordinator/execute.h"
+#include "meta/hsm/degraded_release.h"
 #include "meta/hsm/detached_objects.h"
 #include "meta/hsm/records.h"
 #include "meta/state/archive_state.h"
@@ -42,6 +43,20 @@ ErrorCode EvaluateCopies(const std::vector<CopyResults>& node_results, size_t in
   return confirmed_count + unknown_count >= required_copy_count ? pb::UNAVAILABLE : pb::NOT_ARCHIVED;
 }
 
+// `node_results` are those of `nodes`.
+bool IsDegradedReleaseConfirmed(const pb::ClusterMap& map, const pb::ArchiveObject& object, size_t index,
+                                const std::vector<NodeId>& nodes, const std::vector<CopyResults>& node_results) {
+  std::set<NodeId> silent_nodes;
+  std::set<NodeId> confirming_nodes;
+  for (auto results = node_results.begin(); const NodeId node : nodes) {
+    if (!results->ok()) silent_nodes.insert(node);
+    if (results->ok() && index < (*results)->size() && (**results)[index].code() == pb::OK)
+      confirming_nodes.insert(node);
+    ++results;
+  }
+  return confirming_nodes.contains(FindDegradedReleaseNode(map, object, silent_nodes));
+}
+
 }  // namespace
 
 Task<std::vector<pb::ReleaseCheck>> ObjectService::ConfirmCopies(std::vector<Fid> fids, size_t required_copy_count) {
@@ -58,6 +73,7 @@ Task<std::vector<pb::ReleaseCheck>> ObjectService::ConfirmCopies(std::vector<Fid
   }
   if (objects.empty()) co_return checks;
 
+  const std::vector<NodeId> nodes = GetArchiveSources(context_.GetRouter().GetMap());
   const std::vector<CopyResults> node_results =
       co_await QueryNodes(objects, kConfirmTimeout, /*requires_new_answers=*/true);
   required_copy_count = std::max<size_t>(1, std::min(required_copy_count, node_results.size()));
@@ -65,6 +81,10 @@ Task<std::vector<pb::ReleaseCheck>> ObjectService::ConfirmCopies(std::vector<Fid
   for (size_t index = 0; index < objects.size(); ++index) {
     pb::ReleaseCheck& check = *object_checks[index];
     check.set_error(EvaluateCopies(node_results, index, required_copy_count));
+    if (check.error() == pb::UNAVAILABLE &&
+        IsDegradedReleaseConfirmed(context_.GetRouter().GetMap(), objects[index], index, nodes, node_results)) {
+      check.set_error(pb::OK);
+    }
     if (EvaluateCopies(node_results, index, 1) == pb::NOT_ARCHIVED) {
       *command.mutable_forget_objects()->add_objects() = objects[index].id();
     } else if (check.error() != pb::UNAVAILABLE) {
@@ -111,13 +131,15 @@ Task<std::vector<CopyResults>> ObjectService::QueryNodes(const std::vector<pb::A
   return WhenAll(std::move(calls));
 }
 
-// A silent node does not delay the confirmation of objects that do not name it.
+// A silent node does not delay the confirmation of objects that do not name it, or that may be released without it.
 Task<CopyResults> ObjectService::QueryNode(NodeId node, std::vector<pb::ArchiveObject> objects, Duration timeout,
                                            bool requires_new_answers) {
   const auto names_node = [node](const pb::ArchiveObject& object) {
     return std::ranges::count(object.locations(), node, &pb::ArchiveLocation::node) > 0;
   };
-  if (silent_nodes_.contains(node) && std::ranges::none_of(objects, names_node)) co_return pb::UNAVAILABLE;
+  const bool is_optional = context_.GetRouter().GetMap().maintenance().allows_degraded_release();
+  if (silent_nodes_.contains(node) && (is_optional || std::ranges::none_of(objects, names_node)))
+    co_return pb::UNAVAILABLE;
   // A node with a back end answers within a fraction of a second, and then says which answers it still waits for.
   const TimePoint start_time = GetNow();
   for (Duration age = 0s;; age = GetNow() - start_time + kMaxDeliveryJitter) {

@@ -7,6 +7,7 @@
 #include "cluster/meta_methods.h"
 #include "cluster/upgrade_methods.h"
 #include "meta/membership/level_planner.h"
+#include "meta/membership/maintenance.h"
 #include "meta/membership/operator_changes.h"
 
 namespace firn::meta {
@@ -27,7 +28,11 @@ MapLeader::MapLeader(const ClusterConfig& config, Network& network, raft::Replic
 
 void MapLeader::HandleAppliedMap(SharedMap map) {
   map_ = std::move(map);
-  for (const pb::MapNode& node : map_->nodes()) first_seen_times_.try_emplace(node.id(), GetNow());
+  for (const pb::MapNode& node : map_->nodes()) {
+    first_seen_times_.try_emplace(node.id(), GetNow());
+    TimePoint& end_time = maintenance_end_times_.try_emplace(node.id(), TimePoint::min()).first->second;
+    end_time = IsInMaintenance(*map_, node) ? kNoDeadline : std::min(end_time, GetNow());
+  }
   map_applied_.NotifyAll();
 }
 
@@ -48,6 +53,14 @@ Task<Result<pb::ClusterMap>> MapLeader::ChangeCluster(const CallContext& /*conte
                                                       pb::ChangeClusterRequest& request) {
   FIRN_CO_RETURN_IF_ERROR(co_await UpdateMap(request));
   co_return *map_;
+}
+
+Task<Result<pb::MaintenanceSettings>> MapLeader::ChangeMaintenance(const CallContext& /*context*/,
+                                                                   pb::MaintenanceRequest& request) {
+  pb::ChangeClusterRequest change;
+  *change.mutable_maintenance() = request;
+  FIRN_CO_RETURN_IF_ERROR(co_await UpdateMap(change));
+  co_return map_->maintenance();
 }
 
 Task<Result<pb::UpgradeStatus>> MapLeader::UpgradeCluster(const CallContext& /*context*/, pb::UpgradeRequest& request) {
@@ -96,8 +109,9 @@ ClusterHealth MapLeader::AssessHealth() const {
       outage = std::chrono::milliseconds(contact->second.heartbeat.write_failure_duration_ms());
       if (outage < kLivenessTimeout) continue;
     }
-    if (node.state() != pb::NODE_ACTIVE || (config_.replacement_delay > 0s && outage >= config_.replacement_delay))
-      health.dead_nodes.insert(node.id());
+    const Duration delay = config_.replacement_delay;
+    const bool is_overdue = delay > 0s && outage >= delay && maintenance_end_times_.at(node.id()) <= GetNow() - delay;
+    if (node.state() != pb::NODE_ACTIVE || is_overdue) health.dead_nodes.insert(node.id());
   }
   return health;
 }
@@ -113,7 +127,9 @@ Task<Status> MapLeader::UpdateMap(const pb::ChangeClusterRequest& change, Featur
   const ClusterHealth health = AssessHealth();
   pb::ClusterMap next = *map_;
   next.set_version(map_->version() + 1);
-  FIRN_CO_RETURN_IF_ERROR(ApplyOperatorChange(change, health, next));
+  EndExpiredWindows(GetWallTime(), next);
+  FIRN_CO_RETURN_IF_ERROR(change.has_maintenance() ? ApplyMaintenanceRequest(change.maintenance(), GetWallTime(), next)
+                                                   : ApplyOperatorChange(change, health, next));
   // The placement of the configuration stands until something has changed.
   const bool may_balance = map_->version() > 0 || change.change_case() != change.CHANGE_NOT_SET;
   PlanReplicas(health, may_balance, next);

@@ -17,6 +17,7 @@ class MapLeader {
 
   Task<Result<pb::GetClusterMapResponse>> HandleHeartbeat(const CallContext& context, pb::Heartbeat& heartbeat);
   Task<Result<pb::ClusterMap>> ChangeCluster(const CallContext& context, pb::ChangeClusterRequest& request);
+  Task<Result<pb::MaintenanceSettings>> ChangeMaintenance(const CallContext& context, pb::MaintenanceRequest& request);
   Task<Result<pb::UpgradeStatus>> UpgradeCluster(const CallContext& context, pb::UpgradeRequest& request);
   void HandleAppliedMap(SharedMap map);
 
@@ -44,7 +45,8 @@ class MapLeader {
   SharedMap map_;
   uint64_t proposed_version_ = 0;
   std::map<NodeId, Contact> contacts_;
-  std::map<NodeId, TimePoint> first_seen_times_;  // When this leader first had the node in its map.
+  std::map<NodeId, TimePoint> first_seen_times_;       // When this leader first had the node in its map.
+  std::map<NodeId, TimePoint> maintenance_end_times_;  // kNoDeadline during a window.
   Notifier map_applied_;
   Notifier heartbeat_arrived_;
   TaskScope tasks_;

@@ -67,6 +67,7 @@ void MetaReactor::RegisterMapMethods() {
   });
   dispatcher.Register(methods::kHeartbeat, &MapLeader::HandleHeartbeat);
   dispatcher.Register(methods::kChangeCluster, &MapLeader::ChangeCluster);
+  dispatcher.Register(methods::kChangeMaintenance, &MapLeader::ChangeMaintenance);
   dispatcher.Register(methods::kUpgradeCluster, &MapLeader::UpgradeCluster);
 }
 

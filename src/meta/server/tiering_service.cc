@@ -9,6 +9,7 @@
 #include "common/generation.h"
 #include "meta/coordinator/execute.h"
 #include "meta/coordinator/space_allocator.h"
+#include "meta/hsm/degraded_release.h"
 #include "meta/state/layout.h"
 #include "meta/state/pins.h"
 
@@ -287,9 +288,12 @@ void TieringService::RetryCandidates() {
   skips_retained_files_ = directive_.skips_retained_files();
   std::erase_if(refused_fids_, [](const auto& item) { return item.second <= GetNow(); });
   const std::set<NodeId>& silent_nodes = coordinator_.GetSilentArchiveNodes();
-  const bool has_node_returned = !std::ranges::includes(silent_nodes, silent_nodes_);
+  const bool is_degraded_release_allowed = core_.GetRouter().GetMap().maintenance().allows_degraded_release();
+  const bool is_unblocked =
+      std::exchange(was_degraded_release_allowed_, is_degraded_release_allowed) != is_degraded_release_allowed ||
+      !std::ranges::includes(silent_nodes, silent_nodes_);
   silent_nodes_ = silent_nodes;
-  if (!skip_time_ || (!has_node_returned && GetNow() < *skip_time_ + kBlockedFileDelay)) return;
+  if (!skip_time_ || (!is_unblocked && GetNow() < *skip_time_ + kBlockedFileDelay)) return;
   min_times_ms_.fill(0);
   skip_time_.reset();
 }
@@ -297,6 +301,7 @@ void TieringService::RetryCandidates() {
 bool TieringService::IsBlocked(const PolicyKey& key) const {
   if (silent_nodes_.empty() || key.queue == kArchiveQueue || key.queue == kPinQueue) return false;
   const pb::Inode inode = core_.GetState().GetInode(key.fid).value_or(pb::Inode());
+  if (hsm::FindDegradedReleaseNode(core_.GetRouter().GetMap(), inode.hsm().object(), silent_nodes_) != 0) return false;
   return std::ranges::any_of(inode.hsm().object().locations(), [this](const pb::ArchiveLocation& location) {
     return silent_nodes_.contains(location.node());
   });

@@ -102,6 +102,7 @@ class TieringService {
   // deleted keys again and again.
   std::array<uint64_t, kPolicyQueueCount> min_times_ms_{};
   bool skips_retained_files_ = false;
+  bool was_degraded_release_allowed_ = false;
   bool is_scan_incomplete_ = false;     // A scan of this round has stopped at its limit of skipped files.
   std::set<NodeId> silent_nodes_;       // Archive nodes.
   std::optional<TimePoint> skip_time_;  // Since when min_times_ms_ skips blocked files.

@@ -80,6 +80,7 @@ Monitor::Monitor(World& world, const ClusterConfig& config, uint32_t max_shard_c
   for (const NodeId node : ListAllNodes(config, kMetaRole)) {
     world.GetNode(node).GetDisk().SetStoreObserver([this](const std::string& path, const WriteBatch& batch) {
       const ShardId group = std::stoi(path.substr(path.rfind('-') + 1));
+      if (group == kMapGroup && !ignores_stores_) maps_.ObserveBatch(batch);
       if (group == kMapGroup) return;
       ignores_stores_ ? ObserveBatchOnWrongDisks(group, batch) : ObserveBatch(group, batch);
     });

@@ -8,6 +8,7 @@
 #include "proto/cluster.pb.h"
 #include "sim/cluster/attribute_model.h"
 #include "sim/cluster/content_model.h"
+#include "sim/cluster/map_checker.h"
 #include "sim/cluster/shard_mirror.h"
 #include "sim/cluster/undelete_model.h"
 #include "sim/cluster/usage_model.h"
@@ -81,6 +82,7 @@ class Monitor {
   const ClusterConfig& config_;
   History& history_;
   std::deque<ShardMirror> mirrors_;
+  MapChecker maps_;
   AttributeModel attributes_;
   ContentModel contents_;
   UndeleteModel undeletes_{config_.purge_delay, contents_};

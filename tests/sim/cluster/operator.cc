@@ -40,6 +40,14 @@ pb::ChangeClusterRequest Operator::DrawChange() {
     *request.mutable_add_node() = ToMapNode(node);
   } else if (GetNodesWithRole(map, kMetaRole).size() >= 5 && random.Draw(0.25)) {
     request.set_meta_replica_count(GetMetaReplicaCount(map) == 5 ? 3 : 5);
+  } else if (random.Draw(0.3)) {
+    const std::vector<NodeId> nodes = GetServers(map);
+    const pb::MapNode& node = *FindNode(map, random.Choose(nodes));
+    pb::MaintenanceRequest& maintenance = *request.mutable_maintenance();
+    maintenance.set_domain(node.domain().empty() ? node.name() : node.domain());
+    maintenance.set_duration_ms(random.ChooseOneOf({0, 3000, 600'000, 600'000}));
+    maintenance.set_rebuild_bandwidth(random.ChooseOneOf({uint64_t{0}, kMiB}));
+    maintenance.set_allows_degraded_release(random.Draw(0.5));
   } else if (random.Draw(0.2)) {
     request.set_shard_count(std::min(GetShardCount(map) + 1, scenario_.max_shard_count));
   } else {
