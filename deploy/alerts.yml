@@ -61,6 +61,34 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has {{ $value }} copies that no node can rebuild; run firn fsck"
           runbook: runbook.md#lost-data
+      - alert: FirnShardDisputed
+        expr: firn_replica_is_disputed > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The replicas of shard {{ $labels.shard }} differ, and no majority decides"
+          runbook: runbook.md#a-disputed-shard
+      - alert: FirnReplicaRebuilt
+        expr: increase(firn_replica_divergences_found_total[1h]) > 0
+        for: 0m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} had a damaged replica of shard {{ $labels.shard }}; check its disk and memory"
+          runbook: runbook.md#a-corrupt-store
+      - alert: FirnDataDiskFailing
+        expr: firn_data_is_failing_writes > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot write to its disk; run firn status"
+          runbook: runbook.md#a-dead-node
+      - alert: FirnDegradedReleaseAllowed
+        expr: max(firn_maintenance_allows_degraded_release) > 0
+        for: 1d
+        labels: {severity: warning}
+        annotations:
+          summary: "Releases may rely on one archive copy; run firn maintenance set --degraded-release off"
+          runbook: runbook.md#a-full-tier
       - alert: FirnRepackFailed
         expr: firn_archive_volumes_with_repack_error > 0
         for: 15m
