@@ -16,6 +16,8 @@ namespace {
 // How long after its end a step still starts overdue calls.
 constexpr auto kBacklogTimeout = 1s;
 
+constexpr double kBucketRatio = 1.02;
+
 using Milliseconds = std::chrono::duration<float, std::milli>;
 
 struct Samples {
@@ -62,37 +64,46 @@ Samples RunWorker(Workload& workload, Schedule& schedule, Random& random, const 
   return samples;
 }
 
-LatencySummary SummarizeLatencies(std::vector<float>& latencies_ms) {
+LatencySummary SummarizeLatencies(const Options& options, std::vector<float>& latencies_ms) {
   if (latencies_ms.empty()) return {};
   const auto get_quantile = [&](double quantile) {
     const auto position = latencies_ms.begin() + (std::llround(std::ceil(quantile * latencies_ms.size())) - 1);
     std::ranges::nth_element(latencies_ms, position);
     return *position;
   };
-  return {latencies_ms.size(), get_quantile(0.5), get_quantile(0.99), get_quantile(0.999), get_quantile(1)};
+  LatencySummary summary{latencies_ms.size(), get_quantile(0.5), get_quantile(0.99), get_quantile(0.999),
+                         get_quantile(1)};
+  if (options.host_count == 1) return summary;
+  for (const float latency_ms : latencies_ms) {
+    ++summary
+          .bucket_counts[static_cast<int>(std::ceil(std::log(std::max(latency_ms, 1e-3F)) / std::log(kBucketRatio)))];
+  }
+  return summary;
 }
 
 void AppendSamples(const std::vector<float>& source, std::vector<float>& destination) {
   destination.insert(destination.end(), source.begin(), source.end());
 }
 
-StepResult SummarizeSamples(const std::vector<Samples>& samples_by_worker) {
+StepResult SummarizeSamples(const Options& options, const std::vector<Samples>& samples_by_worker) {
   StepResult result;
   std::vector<float> all_latencies_ms;
   for (size_t operation = 0; operation < kOperationNames.size(); ++operation) {
     std::vector<float> latencies_ms;
     for (const Samples& samples : samples_by_worker) AppendSamples(samples.latencies_ms[operation], latencies_ms);
-    result.operations[operation] = SummarizeLatencies(latencies_ms);
+    result.operations[operation] = SummarizeLatencies(options, latencies_ms);
     AppendSamples(latencies_ms, all_latencies_ms);
   }
-  result.all = SummarizeLatencies(all_latencies_ms);
+  result.all = SummarizeLatencies(options, all_latencies_ms);
+  result.late_count = std::ranges::count_if(
+      all_latencies_ms, [&](float latency_ms) { return latency_ms >= options.p99_limit_seconds * 1000; });
   std::vector<float> start_delays_ms;
   for (const Samples& samples : samples_by_worker) {
     AppendSamples(samples.start_delays_ms, start_delays_ms);
     result.slowest_call_ms = std::max<double>(result.slowest_call_ms, samples.slowest_call_ms);
     result.dropped_count += samples.dropped_count;
   }
-  result.start_delay = SummarizeLatencies(start_delays_ms);
+  result.start_delay = SummarizeLatencies(options, start_delays_ms);
   return result;
 }
 
@@ -100,7 +111,7 @@ StepResult SummarizeSamples(const std::vector<Samples>& samples_by_worker) {
 
 StepResult RunLoadStep(const Options& options, Workload& workload, double rate, Seconds duration,
                        const std::atomic<bool>& is_stop_requested) {
-  Schedule schedule{.rate = rate};
+  Schedule schedule{.rate = rate / static_cast<double>(options.host_count)};
   std::vector<Samples> samples_by_worker(options.thread_count);
   std::latch start_signal(1);
   std::random_device seed_source;
@@ -121,13 +132,29 @@ StepResult RunLoadStep(const Options& options, Workload& workload, double rate, 
   workers.clear();
   const Seconds elapsed_time = Clock::now() - schedule.start_time;
 
-  StepResult result = SummarizeSamples(samples_by_worker);
+  StepResult result = SummarizeSamples(options, samples_by_worker);
   result.offered_rate = rate;
   result.duration_seconds = (is_stop_requested ? elapsed_time : std::max(elapsed_time, duration)).count();
   result.achieved_rate = result.all.count / result.duration_seconds;
-  result.is_held =
-      result.all.count > 0 && result.dropped_count == 0 && result.all.p99_ms < options.p99_limit_seconds * 1000;
   return result;
+}
+
+Status JudgeStep(const Options& options, bool is_restore_running, HostGroup& hosts, StepResult& step) {
+  FIRN_RETURN_IF_ERROR(hosts.EndPhase("load", {{"count", step.all.count},
+                                               {"late_count", step.late_count},
+                                               {"dropped_count", step.dropped_count},
+                                               {"is_restore_running", is_restore_running}}));
+  uint64_t count = 0, late_count = 0, dropped_count = 0;
+  for (size_t index = 0; index < options.host_count; ++index) {
+    const Result<nlohmann::json> value = hosts.ReadValue(index);
+    FIRN_RETURN_IF_ERROR(value);
+    count += value->at("count").get<uint64_t>();
+    late_count += value->at("late_count").get<uint64_t>();
+    dropped_count += value->at("dropped_count").get<uint64_t>();
+    step.is_during_restore |= value->at("is_restore_running").get<bool>();
+  }
+  step.is_held = count > 0 && dropped_count == 0 && late_count * 100 <= count;
+  return {};
 }
 
 }  // namespace firn::campaign

@@ -13,7 +13,10 @@ constexpr size_t kRemovedNamesPerDirectory = 16;
 }  // namespace
 
 Model::Model(const Options& options)
-    : root_(fmt::format("campaign-{}", options.seed)), directories_(options.directory_count) {
+    : root_(fmt::format("campaign-{}", options.seed)),
+      directories_(options.directory_count),
+      host_count_(options.host_count),
+      next_serial_number_(options.host_index) {
   Random random(options.seed);
   const std::vector<std::string> paths = MakeDirectoryPaths(root_, directories_.size(), random);
   double total_weight = 0;
@@ -63,6 +66,21 @@ std::string Model::PickAbsentName(size_t directory_index, Random& random) {
   const std::lock_guard lock(directory.mutex);
   if (directory.removed_names.empty()) return MakeUniqueName();
   return directory.removed_names[random() % directory.removed_names.size()];
+}
+
+ModelContent Model::TakeContent() {
+  ModelContent content;
+  for (size_t index = 0; index < directories_.size(); ++index) {
+    Directory& directory = directories_[index];
+    const std::lock_guard lock(directory.mutex);
+    for (std::vector<File>& files : directory.files_by_kind) {
+      std::ranges::move(std::exchange(files, {}), std::back_inserter(content.files));
+    }
+    for (std::string& name : std::exchange(directory.removed_names, {})) {
+      content.removed_files.push_back({index, std::move(name)});
+    }
+  }
+  return content;
 }
 
 void Model::AddUnknownOutcome(UnknownOutcome outcome) {

@@ -38,6 +38,11 @@ struct UnknownOutcome {
   std::vector<File> files_otherwise;
 };
 
+struct ModelContent {
+  std::vector<File> files;
+  std::vector<File> removed_files;  // Only their directories and names are set.
+};
+
 // The namespace as acknowledged calls have left it. An operation takes its files out of the model and puts them back
 // when it has returned, so no two calls in flight share a name and each has exactly one right answer. A removed name
 // is never used again. Thread-safe.
@@ -52,7 +57,7 @@ class Model {
 
   // Draws from the Zipf distribution.
   size_t PickDirectory(Random& random) const;
-  std::string MakeUniqueName() { return MakeFileName(next_serial_number_++); }
+  std::string MakeUniqueName() { return MakeFileName(next_serial_number_.fetch_add(host_count_)); }
   File MakeFile(size_t directory_index, FileKind kind, uint64_t size, Random& random);
 
   std::optional<File> TakeFile(size_t directory_index, FileKind kind, Random& random);
@@ -61,6 +66,9 @@ class Model {
   void AddRemovedName(const File& file);
   // A recently removed name, which is the likeliest to be cached; an unused one if the directory has none.
   std::string PickAbsentName(size_t directory_index, Random& random);
+
+  // Empties the model, but for its unknown outcomes.
+  ModelContent TakeContent();
 
   void AddUnknownOutcome(UnknownOutcome outcome);
 
@@ -79,7 +87,8 @@ class Model {
   std::string root_;
   std::vector<Directory> directories_;
   std::vector<double> cumulative_weights_;
-  std::atomic<uint64_t> next_serial_number_ = 0;
+  const size_t host_count_;
+  std::atomic<uint64_t> next_serial_number_;  // Modulo host_count_, it is the index of this host.
   std::mutex unknown_outcomes_mutex_;
   std::vector<UnknownOutcome> unknown_outcomes_;
 };

@@ -99,6 +99,9 @@ std::optional<int> ParseOptions(int argument_count, char** arguments, Options& o
   AddWorkloadOptions(app, options);
   AddLoadOptions(app, options);
   AddArchiveOptions(app, options);
+  app.option_defaults()->group("Several hosts (start one instance on each, with the same options and --seed)");
+  app.add_option("--host-count", options.host_count)->check(GetPositiveValidator())->excludes(cluster)->needs("--seed");
+  app.add_option("--host-index", options.host_index, "Of this instance, from 0");
   app.footer("SIGUSR1 ends the load early. Exit status: 0 all answers right, 1 otherwise, 2 usage error.");
   try {
     app.parse(argument_count, arguments);
@@ -106,6 +109,10 @@ std::optional<int> ParseOptions(int argument_count, char** arguments, Options& o
     return app.exit(error) == 0 ? 0 : kUsageExitStatus;
   }
 
+  if (options.host_index >= options.host_count) {
+    std::cerr << "--host-index must be below --host-count\n";
+    return kUsageExitStatus;
+  }
   if (options.protected_level_count > 0 && geteuid() != 0) {
     std::cerr << "--protected-levels needs root\n";
     return kUsageExitStatus;

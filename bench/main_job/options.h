@@ -20,6 +20,8 @@ struct Options {
   std::vector<std::string> cluster_options;
   size_t mount_count = 4;
   std::string firn_executable;
+  size_t host_count = 1;  // Sizes and rates are those of all hosts together.
+  size_t host_index = 0;
 
   size_t directory_count = 1000;
   size_t file_count = 20000;
@@ -48,6 +50,10 @@ struct Options {
   bool tolerate_faults = false;
   bool stop_before_load = false;
   std::string json_path;
+
+  // The first host creates the directories, and runs the restore and the blocked readers.
+  bool IsFirstHost() const { return host_index == 0; }
+  bool RunsRestore() const { return restore && IsFirstHost(); }
 
   // A search whose steps are too short to count is followed by up to this many steps of hold_seconds.
   size_t GetConfirmationCount() const { return rates.empty() && step_seconds < hold_seconds ? 3 : 0; }

@@ -67,16 +67,20 @@ Status CreateDirectories(const Options& options, const Model& model, const Mount
 
 Status CreateDatasetFiles(const Options& options, Model& model, const MountSet& mounts) {
   Random random(options.seed + 1);
+  const std::vector<uint64_t> sizes = MakeFileSizes(options.file_count, options.total_bytes, random);
+  const size_t begin = sizes.size() * options.host_index / options.host_count;
+  const size_t end = sizes.size() * (options.host_index + 1) / options.host_count;
+  random.discard(begin);  // Each file draws one content seed.
   std::vector<File> files;
-  files.reserve(options.file_count);
-  for (const uint64_t size : MakeFileSizes(options.file_count, options.total_bytes, random)) {
-    files.push_back(model.MakeFile(files.size() % model.directory_count(), kDatasetFile, size, random));
+  files.reserve(end - begin);
+  for (size_t index = begin; index < end; ++index) {
+    files.push_back(model.MakeFile(index % model.directory_count(), kDatasetFile, sizes[index], random));
   }
   return CreateFiles(std::move(files), model, mounts);
 }
 
 Status CreateScratchFiles(const Options& options, Model& model, const MountSet& mounts) {
-  Random random(options.seed + 2);
+  Random random(options.seed + 2 + options.host_index);
   std::vector<File> files;
   files.reserve(model.directory_count() * (kEvenScratchFilesPerDirectory + kSkewedScratchFilesPerDirectory));
   for (size_t index = 0; index < model.directory_count() * kEvenScratchFilesPerDirectory; ++index) {

@@ -10,7 +10,7 @@ namespace firn::campaign {
 Status CreateDirectories(const Options& options, const Model& model, const MountSet& mounts);
 
 // Each creates the initial files of one kind and adds them to `model`. Dataset files are spread evenly over the
-// directories; scratch files follow the load.
+// directories and the hosts. Each host has a full set of scratch files, which follow the load.
 Status CreateDatasetFiles(const Options& options, Model& model, const MountSet& mounts);
 Status CreateScratchFiles(const Options& options, Model& model, const MountSet& mounts);
 

@@ -7,7 +7,8 @@
 
 namespace firn::campaign {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LatencySummary, count, p50_ms, p99_ms, p999_ms, max_ms)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LatencySummary, count, p50_ms, p99_ms, p999_ms, max_ms, bucket_counts)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Phase, name, start_time, end_time)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RestoreCounters, completed, cancelled, failed, bytes_read, volume_mounts)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RestoreResult, counters, volume_count, duration_seconds, limit_seconds,
                                    largest_file_seconds, largest_volume_seconds)
@@ -20,7 +21,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Options, mounts, cluster_options, directory_c
                                    zipf_exponent, cross_directory_share, max_create_size, seed, duration_seconds,
                                    hold_seconds, protected_level_count, blocked_reader_count, p99_limit_seconds,
                                    thread_count, restore, drive_count, mount_latency_seconds, drive_bandwidth,
-                                   allow_stale, tolerate_faults)
+                                   allow_stale, tolerate_faults, host_count, host_index)
 
 namespace {
 
@@ -119,6 +120,7 @@ std::string FormatJson(const Report& report) {
       {"passed", HasPassed(report)},
       {"options", report.options},
       {"held_rate", best != nullptr ? best->offered_rate : 0},
+      {"phases", report.phases},
       {"steps", report.steps},
       {"dataset_rename_count", report.dataset_rename_count},
       {"dataset_removal_count", report.dataset_removal_count},
@@ -139,7 +141,8 @@ std::string FormatJson(const Report& report) {
     document["failed_calls"].push_back(
         {{"mount", key.first}, {"error", strerrorname_np(key.second)}, {"count", count}});
   }
-  return document.dump(2, ' ', false, nlohmann::json::error_handler_t::replace) + '\n';
+  return document.dump(report.options.host_count > 1 ? -1 : 2, ' ', false, nlohmann::json::error_handler_t::replace) +
+         '\n';
 }
 
 }  // namespace firn::campaign

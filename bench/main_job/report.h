@@ -14,6 +14,7 @@ namespace firn::campaign {
 
 struct Report {
   const Options& options;
+  std::vector<Phase> phases;
   std::vector<StepResult> steps;
   uint64_t dataset_rename_count = 0;
   uint64_t dataset_removal_count = 0;

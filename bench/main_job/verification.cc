@@ -7,6 +7,7 @@
 
 #include <fmt/core.h>
 
+#include "file_handover.h"
 #include "file_io.h"
 #include "parallel.h"
 
@@ -46,13 +47,12 @@ std::optional<std::string> CompareFile(Mount mount, const std::string& path, con
 
 }  // namespace
 
-Result<VerificationResult> VerifyNamespace(Model& model, const MountSet& mounts, Findings& findings) {
+Result<VerificationResult> VerifyNamespace(const Options& options, HostGroup& hosts, Model& model,
+                                           const MountSet& mounts, Findings& findings) {
   const std::vector<UnknownOutcome> outcomes = model.TakeUnknownOutcomes();
   FIRN_RETURN_IF_ERROR(RunInParallel(
       outcomes.size(), [&](size_t index) { return ResolveOutcome(outcomes[index], mounts.GetMount(index), model); }));
-  FIRN_RETURN_IF_ERROR(RunInParallel(model.directory_count() * mounts.size(), [&](size_t index) {
-    return VerifyListing(model, index / mounts.size(), mounts.GetMount(index), findings);
-  }));
+  FIRN_RETURN_IF_ERROR(HandOverFiles(options, hosts, model));
 
   VerificationResult result{.unknown_outcome_count = outcomes.size()};
   std::vector<File> files;
@@ -63,6 +63,12 @@ Result<VerificationResult> VerifyNamespace(Model& model, const MountSet& mounts,
     }
   }
   result.file_count = files.size();
+
+  FIRN_RETURN_IF_ERROR(AddFilesOfOtherHosts(options, hosts, model));
+  const size_t listing_count = options.host_count == 1 ? mounts.size() : 1;
+  FIRN_RETURN_IF_ERROR(RunInParallel(model.directory_count() * listing_count, [&](size_t index) {
+    return VerifyListing(model, index / listing_count, mounts.GetMount(index), findings);
+  }));
   FIRN_RETURN_IF_ERROR(RunInParallel(files.size(), [&](size_t index) {
     const Mount mount = mounts.GetMount(index);
     const std::string path = model.GetPath(files[index]);

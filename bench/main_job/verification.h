@@ -4,6 +4,7 @@
 
 #include "common/result.h"
 #include "findings.h"
+#include "host_group.h"
 #include "model.h"
 #include "mount_set.h"
 
@@ -17,6 +18,8 @@ struct VerificationResult {
 
 // Decides each unknown outcome by its witness, then compares `model` with the listing of every directory on every
 // mount, and with the attributes and all bytes of every file on one mount each. Differences go to `findings`.
-Result<VerificationResult> VerifyNamespace(Model& model, const MountSet& mounts, Findings& findings);
+// Of several hosts, each lists every directory on one mount, and checks the files of the previous host.
+Result<VerificationResult> VerifyNamespace(const Options& options, HostGroup& hosts, Model& model,
+                                           const MountSet& mounts, Findings& findings);
 
 }  // namespace firn::campaign

@@ -139,7 +139,8 @@ std::optional<File> Workload::TakeFile(const Call& call, size_t directory_index,
 
 std::optional<File> Workload::TakeFileToRemove(const Call& call, size_t directory_index) {
   const double progress = std::min(1.0, Seconds(Clock::now() - start_time_).count() / options_.GetMaxLoadSeconds());
-  const bool is_removal_due = dataset_removal_count_ < progress * kDatasetRemovalShare * options_.file_count;
+  const bool is_removal_due =
+      dataset_removal_count_ * options_.host_count < progress * kDatasetRemovalShare * options_.file_count;
   std::optional<File> file = TakeFile(call, directory_index, is_removal_due);
   if (file && file->kind == kDatasetFile) ++dataset_removal_count_;
   return file;
