@@ -31,7 +31,7 @@ Each has a test in `test_archive_backends.py`, whose result without the fix is i
 
 | Fault | Without the fix | Fix, and the options that lost |
 | --- | --- | --- |
-| A `list` that always omits volumes, and a lost catalog | The restore adopted 0 of 1 files, and reported nothing | A ledger that `stat` alone can find: numbered objects, each naming a block of 32 ids. One inventory object would need overwriting, which a site's `put` does not promise, and a `get` at each start. An entry for each volume would add 7 calls to the 13 of an upload, and one for each run of 4,096 ids would cost that many `stat` calls for each earlier start. The cost now is one entry for 32 volumes, and at most 32 `stat` calls at a start |
+| A `list` that always omits volumes, and a lost catalog | The restore adopted 0 of 1 files, and reported nothing | A ledger that `stat` alone can find: numbered objects, each naming a block of 32 ids. One inventory object would need overwriting, which a site's `put` does not promise, and a `get` at each start. An entry for each volume would add 7 calls to the 13 of an upload, and one for each run of 4,096 ids would cost that many `stat` calls for each earlier start. The cost now is one entry for 32 volumes, and 32 `stat` calls at a start, and one for each catalogued volume that is not stored. The first version lacked those: a volume whose index could not be read before a restart was then behind the ledger's recorded end, and was lost to the node |
 | A `stat` of over 0.5 s | The release succeeded after both objects had been removed | The shard repeats its request for up to 6 s and says how long it has waited, so the node keeps no state for it. Only a `stat` that began since then counts, with 100 ms of tolerance in a repeat: without that, the simulator showed a repeat that travelled longer than the first request discarding its answer. One of over 4 s counts for the release during which it ends, because otherwise such a site could never release, and a new one would be as old when it ended |
 | Downloads that wait for tapes have reserved the disk | A volume that was online took over 60 s | A new recall preempts the youngest overdue download whose file is still empty. Reservations that lapse were rejected: 256 downloads could arrive at once and fill the disk under the catalog. A `prepare` call would help only the sites that write one. Preempting for any waiter would restart every slow download several times, so only a recall that has never run may do it |
 | A lost index | It stayed lost, so a lost catalog cost a recall | It is written again from the catalog, which has the headers |

@@ -28,6 +28,18 @@ Status MakeOfflineError(VolumeId volume) {
   return {pb::UNAVAILABLE, fmt::format("volume {:#x} needs a recall", volume)};
 }
 
+std::set<VolumeId> ListUnstoredVolumes(const Catalog& catalog) {
+  std::set<VolumeId> volumes;
+  for (std::vector<VolumeEntry> page = catalog.ListVolumes(0, kMaxBatchSize); !page.empty();
+       page = catalog.ListVolumes(page.back().id, kMaxBatchSize)) {
+    for (const auto& [volume, record] : page) {
+      if (IsImportedVolume(volume)) return volumes;
+      if (!record.has_stored()) volumes.insert(volume);
+    }
+  }
+  return volumes;
+}
+
 // Returns whether the file has arrived intact, and leaves the outcome of its reading in `result`.
 Task<bool> CheckIndex(Disk& disk, std::string path, VolumeId volume, Result<pb::StoredVolume>& result) {
   result = co_await ReadVolumeIndex(disk, std::move(path), volume, [](const std::vector<CatalogEntry>&) {});
@@ -179,15 +191,16 @@ Task<> SpooledDevice::AddUnrecoveredVolumes(const RemoteStore::Listing& listing,
 Task<Result<std::vector<VolumeId>>> SpooledDevice::ListVolumes() {
   FIRN_CO_RETURN_IF_ERROR(co_await ListLocalVolumes());
   const TimePoint start = GetNow();
+  // Any of these may be in the back end, and would otherwise be overwritten or erased if the listing omitted it.
+  std::set<VolumeId> unstored_volumes = ListUnstoredVolumes(catalog_);
+  for (const auto& [volume, state] : local_.GetAll()) {
+    if (!state.is_cached && state.may_be_remote) unstored_volumes.insert(volume);
+  }
   // If the catalog may be empty or old, an absence from the listing must repeat like any other.
   for (int count = 0; count < 2; ++count) {
     Result<RemoteStore::Listing> listing = co_await remote_.List();
     FIRN_CO_RETURN_IF_ERROR(listing);
-    std::set<VolumeId> spooled_volumes;
-    for (const auto& [volume, state] : local_.GetAll()) {
-      if (count == 0 && !state.is_cached && state.may_be_remote) spooled_volumes.insert(volume);
-    }
-    FIRN_CO_RETURN_IF_ERROR(co_await ledger_.CompleteListing(*listing, std::move(spooled_volumes)));
+    FIRN_CO_RETURN_IF_ERROR(co_await ledger_.CompleteListing(*listing, std::exchange(unstored_volumes, {})));
     co_await AddUnrecoveredVolumes(*listing, [this](VolumeId volume) { return !GetRecord(volume).has_stored(); });
     if (unrecovered_volumes_.empty() && catalog_.HasStoredVolumes()) break;
     if (count > 0) std::ignore = co_await presence_.CheckAllVolumes(listing, start);  // For HasVolume.

@@ -227,6 +227,23 @@ TEST_F(SpoolTest, LedgerNamesTheVolumesThatAnOldCatalogAndEachListingOmit) {
   }
 }
 
+TEST_F(SpoolTest, UnlistedVolumeWhoseRecoveryWasInterruptedIsNotErased) {
+  ArchiveAndStore({{1, 1000}});
+  const sim::DiskImage image = nodes[0]->GetDisk().TakeImage();
+  ArchiveAndStore({{2, 1000}});
+  GetStore().GetConditions().empty_listing_count = 1'000'000;
+  GetStore().GetConditions().unreadable_names = {GetIndexObjectName(GetLocation(kFirstNode, 2).volume())};
+  RestartWithImage(*nodes[0], image);
+  world.RunFor(2s);
+  Archive({{3, 1000}});  // Its upload extends the ledger.
+  nodes[1]->Pause();
+  world.RunFor(10s);
+  GetStore().GetConditions().unreadable_names = {};
+  nodes[0]->Restart();
+  world.RunFor(1min);
+  EXPECT_EQ(RecallAndRead(2), pb::OK);
+}
+
 TEST_F(SpoolTest, ReleaseGetsNoAnswerFromBeforeItsStart) {
   ArchiveAndStore({{1, 1000}});
   ASSERT_EQ(Confirm(kFirstNode, 1), pb::OK);
