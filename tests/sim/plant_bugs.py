@@ -32,7 +32,7 @@ BUGS = {
     "moved_copy_rejected": ("mover/unreadable_copies.cc", "IsCopyLost(result->code())", "true"),
     "restore_checksum_skipped": (
         "archive/volume_reader.cc",
-        "if (piece.checksum == part.copy.checksum ||",
+        "if (piece.checksum == expected_checksum ||",
         "if (true ||",
     ),
     "attempt_check_skipped": ("meta/hsm/records.cc", "action.attempt() == attempt.attempt()", "true"),
