@@ -27,8 +27,8 @@ struct Environment {
   NodeId node = 0;
   std::vector<Reactor> reactors;
   Disk* disk = nullptr;
-  // A reactor that only writes the log and sends its acknowledgements, so File::WriteAndSync may block it. Without one,
-  // the first reactor does that.
+  // Of a metadata server. It receives, writes and acknowledges log entries. Its calls of File::WriteAndSync must
+  // append, one at a time: they may block it, and may zero the rest of the last block.
   std::optional<Reactor> log_reactor;
   std::string data_directory;  // The root of `disk`, for other programs. Empty in the simulator.
   FeatureLevel highest_feature_level = GetHighestFeatureLevel();

@@ -38,6 +38,7 @@ Core::Core(CoreOptions options, DurableState durable, AppliedState applied, Time
 }
 
 void Core::Receive(NodeId sender, pb::RaftMessage& message, TimePoint now) {
+  FIRN_CHECK(!is_delegated_);
   if (is_suspended_) return;
   if (message.has_vote_request()) {
     return message.vote_request().is_pre_vote() ? ReceivePreVoteRequest(sender, message, now)
@@ -66,6 +67,7 @@ void Core::SetSuspended(bool is_suspended, TimePoint now) {
 }
 
 void Core::HandleTimer(TimePoint now) {
+  FIRN_CHECK(!is_delegated_);
   if (now >= next_tick_) {
     // A late tick means that this process was not running, so missing messages say nothing about their senders.
     const Duration lateness = now - next_tick_ > kHeartbeatInterval / 2 ? now - next_tick_ : 0s;
@@ -78,14 +80,11 @@ void Core::HandleTimer(TimePoint now) {
 }
 
 std::optional<pb::WalRecord> Core::TakeRecord(TimePoint now) {
+  FIRN_CHECK(!is_delegated_);
   if (!rewrite_index_ && written_term_ == term_ && written_index_ == log_.GetLastIndex()) return std::nullopt;
   const LogPosition previous = log_.GetPosition(rewrite_index_.value_or(written_index_));
-  pb::WalRecord record;
-  record.set_group(options_.group);
-  record.set_term(term_);
+  pb::WalRecord record = MakeWalRecord(options_.group, term_, previous);
   record.set_is_full_state(rewrite_index_.has_value());
-  record.set_previous_index(previous.index);
-  record.set_previous_term(previous.term);
   log_.CopyEntriesAfter(previous.index, UINT64_MAX, *record.mutable_entries());
 
   rewrite_index_.reset();
@@ -118,7 +117,6 @@ bool Core::IsWaitingForDisk() const {
 
 std::vector<OutgoingMessage> Core::TakeMessages(TimePoint now) {
   if (IsLeader()) {
-    next_batch_time_ = kNoDeadline;
     for (auto& [node, peer] : peers_) SendAppendRequests(node, peer, now);
     AdvanceTransfer(now);
   } else if (leader_ != 0) {
@@ -179,6 +177,7 @@ void Core::AdvanceTerm(uint64_t term, TimePoint now) {
 }
 
 void Core::BecomeFollower(TimePoint now) {
+  FIRN_CHECK(!is_delegated_);
   if (IsLeader()) ResetElectionTimer(now);
   state_ = State::kFollower;
   leader_ = 0;
@@ -188,6 +187,7 @@ void Core::BecomeFollower(TimePoint now) {
 }
 
 void Core::AppendEntry(pb::LogEntry entry) {
+  FIRN_CHECK(!is_delegated_);
   if (entry.has_membership()) memberships_[log_.GetLastIndex() + 1] = entry.membership();
   log_.Append(std::move(entry));
 }

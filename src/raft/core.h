@@ -6,6 +6,7 @@
 #include <optional>
 #include <random>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "common/clock_drift.h"
@@ -37,8 +38,7 @@ struct CoreOptions {
   NodeId node = 0;
   uint64_t incarnation = 0;  // Random and not 0. Also seeds the election timeouts.
   uint64_t retained_bytes = 16 * kMiB;
-  // The voters that a commit does not need get entries at most this often.
-  Duration batch_interval = 0s;
+  bool uses_fast_path = false;  // See AppendFastPath.
 };
 
 // What the store holds.
@@ -46,6 +46,12 @@ struct AppliedState {
   LogPosition position;
   pb::Membership membership;
   bool needs_checkpoint = false;  // An installation was interrupted.
+};
+
+// The right to write and acknowledge the leader's entries that follow `last`.
+struct AppendDelegation {
+  LogPosition last;
+  OutgoingMessage acknowledgement;  // Without its body.
 };
 
 // One replica's Raft protocol as a state machine without I/O. After any input, the driver takes the outputs.
@@ -86,11 +92,16 @@ class Core {
   std::vector<OutgoingMessage> TakeMessages(TimePoint now);
   // If false, HandleDurableRecords would cause no output, and can wait until the next other input.
   bool IsWaitingForDisk() const;
-  TimePoint GetTimerDeadline() const {
-    return std::min(next_tick_, IsLeader() ? next_batch_time_ : election_deadline_);
-  }
+  TimePoint GetTimerDeadline() const { return IsLeader() ? next_tick_ : std::min(next_tick_, election_deadline_); }
   // The entries up to here may be applied.
   uint64_t GetApplicableIndex() const { return is_installing_ ? 0 : commit_index_; }
+
+  // Succeeds on a current follower whose log is the leader's, and has no record to take. The next input must be
+  // EndDelegation, followed by ReceiveWrittenAppend for each request that the delegate has written.
+  std::optional<AppendDelegation> DelegateAppends();
+  // Returns whether there was a delegation.
+  bool EndDelegation() { return std::exchange(is_delegated_, false); }
+  void ReceiveWrittenAppend(pb::AppendRequest& request, TimePoint arrival_time);
 
   // Frees the entries up to `index` that no member needs, or that exceed the retention limit.
   void DiscardEntries(uint64_t index, TimePoint now);
@@ -166,8 +177,12 @@ class Core {
     uint64_t matched_index = 0;
     uint64_t durable_index = 0;
     bool needs_heartbeat = true;
-    bool is_batched = false;  // Enough other voters are faster.
-    TimePoint batch_time = TimePoint::min();
+
+    // Heartbeats can overtake the entries that use the fast path, so they name only those sent a tick earlier.
+    bool uses_fast_path = false;
+    TimePoint fast_path_time = TimePoint::min();  // It is not used before.
+    uint64_t tick_index = 0;                      // The sent_index at the latest tick,
+    uint64_t overdue_index = 0;                   // and at the one before.
 
     TimePoint acknowledged_time = TimePoint::min();  // The latest send time that it has answered while current.
     TimePoint contact_time;
@@ -257,9 +272,8 @@ class Core {
 
   // replication.cc
   TimePoint MakeSendTime(TimePoint now);
-  void SelectBatchedPeers();
   void SendAppendRequests(NodeId node, Peer& peer, TimePoint now);
-  pb::AppendRequest& AddAppendRequest(NodeId node, const Peer& peer, TimePoint now);
+  pb::AppendRequest& AddAppendRequest(NodeId node, const Peer& peer, uint64_t previous_index, TimePoint now);
   void ReceiveAppendResponse(NodeId sender, const pb::RaftMessage& message, TimePoint now);
   void ResetPeer(Peer& peer, uint64_t incarnation, TimePoint now);
   void HandleRejection(Peer& peer, const pb::AppendResponse& response);
@@ -276,6 +290,7 @@ class Core {
   bool is_disk_full_ = false;
   bool is_impaired_ = false;
   bool is_suspended_ = false;
+  bool is_delegated_ = false;
   TimePoint next_tick_;
   std::vector<OutgoingMessage> messages_;
 
@@ -316,7 +331,6 @@ class Core {
   uint64_t term_start_index_ = 0;
   uint64_t predecessor_term_ = 0;  // See Replica::GetPredecessorTerm.
   TimePoint last_send_time_ = TimePoint::min();
-  TimePoint next_batch_time_ = kNoDeadline;
   TimePoint lease_end_ = TimePoint::min();
   TimePoint start_up_end_ = TimePoint::min();  // Until then, leadership moves to the preferred voter.
   NodeId transfer_target_ = 0;

@@ -97,6 +97,25 @@ std::optional<OutgoingMessage> Core::TakeAcknowledgement() {
   return outgoing;
 }
 
+std::optional<AppendDelegation> Core::DelegateAppends() {
+  const uint64_t last_index = log_.GetLastIndex();
+  is_delegated_ = state_ == State::kFollower && leader_ != 0 && is_current_ && IsTermDurable() && !is_installing_ &&
+                  !is_suspended_ && !rewrite_index_ && written_index_ == last_index &&
+                  session_.matched_index == last_index;
+  if (!is_delegated_) return std::nullopt;
+  return AppendDelegation{log_.GetLast(), MakeMessage(leader_)};
+}
+
+// The acknowledgement has extended the leader's lease. This call starts the matching embargo before any vote.
+void Core::ReceiveWrittenAppend(pb::AppendRequest& request, TimePoint arrival_time) {
+  const uint64_t last_index = request.previous_index() + request.entries_size();
+  is_disk_full_ = false;
+  ReceiveAppendRequest(leader_, request, arrival_time);
+  FIRN_CHECK(log_.GetLastIndex() == last_index && session_.matched_index == last_index);
+  written_index_ = session_.reported_index = last_index;
+  pending_records_.push_back({term_, last_index, arrival_time});
+}
+
 void Core::ReportDurableIndex(uint64_t durable_index, pb::RaftMessage& message) {
   session_.reported_index = std::max(session_.reported_index, durable_index);
   pb::AppendResponse& response = *message.mutable_append_response();
@@ -108,6 +127,7 @@ void Core::ReportDurableIndex(uint64_t durable_index, pb::RaftMessage& message) 
 // Overwriting the store loses nothing that a quorum depends on: the checkpoint's last entry is committed and is not
 // in this log, so a majority without this replica has stored it.
 Core::CheckpointAction Core::ReceiveCheckpoint(const pb::CheckpointHeader& header) {
+  FIRN_CHECK(!is_delegated_);
   if (header.leader_term() != term_ || state_ != State::kFollower ||
       header.follower_incarnation() != options_.incarnation || header.transfer_id() < session_.transfer_id ||
       header.membership().voters().empty()) {

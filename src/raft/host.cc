@@ -10,15 +10,18 @@ namespace {
 class ProcessHost final : public Host {
  public:
   ProcessHost(Environment& environment, std::unique_ptr<WriteAheadLog> wal)
-      : environment_(environment), wal_(std::move(wal)) {
+      : environment_(environment),
+        wal_(std::move(wal)),
+        fast_path_(environment.log_reactor.value(), *wal_,
+                   [this](GroupId group) { GetReactor(group).RequestReclaim(group); }) {
     for (size_t index = 0; index < environment.reactors.size(); ++index) {
-      reactors_.push_back(std::make_unique<ReactorDriver>(environment, *wal_, reactors_, index));
+      reactors_.push_back(std::make_unique<ReactorDriver>(environment, *wal_, fast_path_, reactors_, index));
     }
     for (const auto& reactor : reactors_) reactor->Post([driver = reactor.get()] { driver->StartServing(); });
   }
 
   Task<Result<std::unique_ptr<Replica>>> StartReplica(ReplicaOptions options) override {
-    ReactorDriver& reactor = *reactors_[options.group % reactors_.size()];
+    ReactorDriver& reactor = GetReactor(options.group);
     return ReplicaDriver::Start(environment_, *wal_, reactor, std::move(options));
   }
 
@@ -28,8 +31,11 @@ class ProcessHost final : public Host {
   bool IsLogOutOfSpace() const override { return wal_->IsOutOfSpace(); }
 
  private:
+  ReactorDriver& GetReactor(GroupId group) { return *reactors_[group % reactors_.size()]; }
+
   Environment& environment_;
   std::unique_ptr<WriteAheadLog> wal_;
+  AppendFastPath fast_path_;
   std::vector<std::unique_ptr<ReactorDriver>> reactors_;
 };
 

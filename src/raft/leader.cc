@@ -76,6 +76,7 @@ void Core::HandleLeaderTick(Duration lateness, TimePoint now) {
   for (auto& [node, peer] : peers_) {
     peer.contact_time = std::min(now, peer.contact_time + lateness);
     peer.needs_heartbeat = true;
+    peer.overdue_index = std::exchange(peer.tick_index, peer.sent_index);
     if (IsVoter(node) && CountsAsLive(peer, now)) ++live_count;
   }
   if (live_count < GetMajority()) BecomeFollower(now);

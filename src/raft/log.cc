@@ -70,6 +70,15 @@ void Log::Reset(LogPosition base) {
   base_ = base;
 }
 
+pb::WalRecord MakeWalRecord(GroupId group, uint64_t term, LogPosition previous) {
+  pb::WalRecord record;
+  record.set_group(group);
+  record.set_term(term);
+  record.set_previous_index(previous.index);
+  record.set_previous_term(previous.term);
+  return record;
+}
+
 void DurableState::Replay(pb::WalRecord record) {
   term = std::max(term, record.term());
   const LogPosition previous{record.previous_term(), record.previous_index()};

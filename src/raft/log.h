@@ -61,6 +61,10 @@ struct DurableState {
 struct OutgoingMessage {
   NodeId destination;
   pb::RaftMessage message;
+  bool uses_fast_path = false;  // See AppendFastPath.
 };
+
+// A record without entries.
+pb::WalRecord MakeWalRecord(GroupId group, uint64_t term, LogPosition previous);
 
 }  // namespace firn::raft

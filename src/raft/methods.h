@@ -5,7 +5,7 @@
 
 namespace firn::methods {
 
-// One-way. The reactor key is the index of the sender's reactor.
+// One-way. The reactor key is the index of the sender's reactor, or kLogReactorKey.
 inline constexpr Method<pb::RaftMessageBatch, pb::Empty> kDeliverRaftMessages{100, "DeliverRaftMessages", kMetaRole};
 
 // For the methods below, the reactor key is the group.

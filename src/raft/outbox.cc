@@ -4,6 +4,7 @@
 
 #include "common/limits.h"
 #include "raft/methods.h"
+#include "rpc/frame.h"
 
 namespace firn::raft {
 namespace {
@@ -13,7 +14,8 @@ constexpr uint64_t kMaxBatchBytes = 1 * kMiB;
 }  // namespace
 
 void Outbox::AddMessage(OutgoingMessage outgoing) {
-  const Key key(outgoing.destination, outgoing.message.group() % reactor_count_);
+  const Key key(outgoing.destination,
+                outgoing.uses_fast_path ? kLogReactorKey : outgoing.message.group() % reactor_count_);
   Batch& batch = batches_[key];
   for (const pb::LogEntry& entry : outgoing.message.append_request().entries())
     batch.byte_count += entry.command().size();

@@ -7,10 +7,11 @@
 
 namespace firn::raft {
 
-ReactorDriver::ReactorDriver(Environment& environment, WriteAheadLog& wal,
+ReactorDriver::ReactorDriver(Environment& environment, WriteAheadLog& wal, AppendFastPath& fast_path,
                              const std::vector<std::unique_ptr<ReactorDriver>>& reactors, size_t index)
     : reactor_(environment.reactors[index]),
       wal_(wal),
+      fast_path_(fast_path),
       reactors_(reactors),
       index_(index),
       outbox_(*reactor_.network, environment.reactors.size()) {}
@@ -18,7 +19,19 @@ ReactorDriver::ReactorDriver(Environment& environment, WriteAheadLog& wal,
 void ReactorDriver::AddReplica(GroupId group, ReplicaDriver& replica) {
   FIRN_CHECK(&EventLoop::GetCurrent() == reactor_.loop, "group {} belongs to reactor {}", group, index_);
   replicas_[group] = &replica;
+  fast_path_.AddGroup(group);
   StartServing();
+}
+
+void ReactorDriver::RemoveReplica(GroupId group) {
+  fast_path_.RemoveGroup(group);
+  replicas_.erase(group);
+}
+
+void ReactorDriver::RequestReclaim(GroupId group) {
+  Post([this, group] {
+    if (const auto found = replicas_.find(group); found != replicas_.end()) found->second->ReceiveArrivals();
+  });
 }
 
 void ReactorDriver::StartServing() {

@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "raft/append_fast_path.h"
 #include "raft/core.h"
 #include "raft/outbox.h"
 #include "raft/wal.h"
@@ -19,12 +20,12 @@ class ReactorDriver {
  public:
   // `reactors` are all drivers of the process. May be constructed on any reactor; everything else runs on reactor
   // `index`.
-  ReactorDriver(Environment& environment, WriteAheadLog& wal,
+  ReactorDriver(Environment& environment, WriteAheadLog& wal, AppendFastPath& fast_path,
                 const std::vector<std::unique_ptr<ReactorDriver>>& reactors, size_t index);
   ~ReactorDriver() { CancelTimer(); }
 
   void AddReplica(GroupId group, ReplicaDriver& replica);
-  void RemoveReplica(GroupId group) { replicas_.erase(group); }
+  void RemoveReplica(GroupId group);
 
   // Registers the methods. Messages for a group that has not started are dropped.
   void StartServing();
@@ -34,6 +35,9 @@ class ReactorDriver {
   void ScheduleTimer(TimePoint deadline);
   void QueueMessage(OutgoingMessage outgoing) { outbox_.AddMessage(std::move(outgoing)); }
   Network& GetNetwork() { return *reactor_.network; }
+  AppendFastPath& GetFastPath() { return fast_path_; }
+  // Has the replica of `group` take its arrivals from the fast path. Any reactor may call.
+  void RequestReclaim(GroupId group);
 
   // Runs `callback` on this reactor, unless the driver has been destroyed. Any reactor may call.
   void Post(Function<void()> callback);
@@ -49,6 +53,7 @@ class ReactorDriver {
 
   const Reactor reactor_;
   WriteAheadLog& wal_;
+  AppendFastPath& fast_path_;
   const std::vector<std::unique_ptr<ReactorDriver>>& reactors_;
   const size_t index_;
   std::map<GroupId, ReplicaDriver*> replicas_;

@@ -18,13 +18,6 @@ constexpr int kMaxEntriesPerFlush = 512;
 constexpr Duration kApplyTimeSlice = 20ms;
 constexpr uint64_t kMaxDeferredEntries = 128;
 
-// Also the delay of one commit when a voter that gets each entry at once stalls. See journal/short-commit.md.
-constexpr Duration kBatchInterval = 2ms;
-
-// A follower applies entries in batches, because all but the first then find the code and data in the CPU's caches.
-constexpr uint64_t kFollowerBatchSize = 8;
-constexpr Duration kFollowerApplyInterval = 10ms;
-
 // As a fraction of ClusterConfig::raft_retained_bytes.
 constexpr uint64_t kPageDivisor = 256;
 
@@ -55,7 +48,7 @@ Task<Result<std::unique_ptr<Replica>>> ReplicaDriver::Start(Environment& environ
   if (applied->position.index > 0) co_await SyncStore(store);
 
   const CoreOptions core_options{options.group, environment.node, GetRandom() | 1,
-                                 environment.config.raft_retained_bytes, kBatchInterval};
+                                 environment.config.raft_retained_bytes, /*uses_fast_path=*/true};
   std::unique_ptr<ReplicaDriver> replica(new ReplicaDriver(environment, wal, reactor, std::move(options)));
   Result<DurableState> durable = wal.Attach(core_options.group, *replica);
   FIRN_CO_RETURN_IF_ERROR(durable);
@@ -119,6 +112,7 @@ void ReplicaDriver::StepTowardMembership(const std::vector<NodeId>& voters, uint
 }
 
 void ReplicaDriver::SetSuspended(bool is_suspended) {
+  ReclaimAppends();
   ScheduleFlush();
   core_->SetSuspended(is_suspended || IsDiverged(), GetNow());
 }
@@ -127,6 +121,7 @@ Status ReplicaDriver::ForceElection(const pb::ForceElectionRequest& request) {
   std::vector<NodeId> lost_voters(request.lost_voters().begin(), request.lost_voters().end());
   spdlog::warn("shard {}: the operator requests an election without node {}", options_.group,
                fmt::join(lost_voters, ", "));
+  ReclaimAppends();
   ScheduleFlush();
   if (request.are_removed()) return core_->DropRemovedVoters(lost_voters, GetNow());
   return core_->ForceElection(std::move(lost_voters), GetNow());
@@ -148,8 +143,25 @@ pb::ReplicaStatus ReplicaDriver::GetStatus() const {
 }
 
 void ReplicaDriver::Receive(NodeId sender, pb::RaftMessage& message) {
+  ReclaimAppends();
   core_->SetDiskFull(wal_.IsFull());
   core_->Receive(sender, message, GetNow());
+  ScheduleFlush();
+}
+
+void ReplicaDriver::ReclaimAppends() {
+  if (core_->EndDelegation()) ReceiveArrivals();
+}
+
+void ReplicaDriver::ReceiveArrivals() {
+  core_->EndDelegation();
+  for (AppendFastPath::Arrival& arrival : reactor_.GetFastPath().Reclaim(options_.group)) {
+    if (arrival.is_written) {
+      core_->ReceiveWrittenAppend(*arrival.message.mutable_append_request(), arrival.time);
+    } else {
+      Receive(arrival.sender, arrival.message);
+    }
+  }
   ScheduleFlush();
 }
 
@@ -160,10 +172,12 @@ pb::CheckpointPageResponse ReplicaDriver::ReceiveCheckpointPage(pb::CheckpointPa
     response.set_is_finished(true);
     return response;
   }
+  ReclaimAppends();
   return receiver_->ReceivePage(page);
 }
 
 void ReplicaDriver::HandleTimer() {
+  ReclaimAppends();
   core_->HandleTimer(GetNow());
   ScheduleFlush();
 }
@@ -173,25 +187,23 @@ void ReplicaDriver::ScheduleFlush() {
 }
 
 void ReplicaDriver::QueueOutput() {
+  // In this order, so that the core knows each record that is counted.
+  const size_t durable_count = TakeDurableCount();
+  ReclaimAppends();
   is_flush_scheduled_ = false;
   const TimePoint now = GetNow();
-  if (const size_t record_count = TakeDurableCount()) core_->HandleDurableRecords(record_count, now);
+  if (durable_count > 0) core_->HandleDurableRecords(durable_count, now);
   if (std::optional<pb::WalRecord> record = core_->TakeRecord(now))
     wal_.Append(std::move(*record), core_->TakeAcknowledgement());
   for (OutgoingMessage& outgoing : core_->TakeMessages(now)) reactor_.QueueMessage(std::move(outgoing));
   reactor_.ScheduleTimer(core_->GetTimerDeadline());
   if (core_->IsWaitingForDisk() && !RequestDurableNotice()) ScheduleFlush();
+  if (std::optional<AppendDelegation> delegation = core_->DelegateAppends())
+    reactor_.GetFastPath().Delegate(options_.group, std::move(*delegation));
 }
 
 void ReplicaDriver::ApplyCommittedEntries() {
-  const TimePoint start_time = GetNow();
-  // The next heartbeat's flush applies the rest.
-  if (leading_term_ == 0 && !core_->IsLeader() && was_current_ && start_time < next_apply_time_ &&
-      core_->GetApplicableIndex() < applied_index_ + kFollowerBatchSize) {
-    return;
-  }
-  next_apply_time_ = start_time + kFollowerApplyInterval;
-  const TimePoint slice_end = start_time + kApplyTimeSlice;
+  const TimePoint slice_end = GetNow() + kApplyTimeSlice;
   const bool has_term_ended = leading_term_ != 0 && !IsLeading();
   // Entries of the ended term come first, so that a transfer leaves no proposal with an unknown outcome.
   for (int count = 0; applied_index_ < core_->GetApplicableIndex(); ++count) {
@@ -246,6 +258,7 @@ Task<> ReplicaDriver::RewriteLog() {
   if (applied_index_ > synced_index_) co_await SyncStore(*options_.store);
   // A checkpoint that was installed meanwhile has moved both indexes.
   synced_index_ = *std::exchange(syncing_index_, std::nullopt);
+  ReclaimAppends();
   core_->RewriteLog(synced_index_);
   ScheduleFlush();
 }

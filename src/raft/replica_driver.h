@@ -42,6 +42,7 @@ class ReplicaDriver final : public Replica, private WriteAheadLog::Listener {
   // Inputs from the reactor.
   void HandleTimer();
   void Receive(NodeId sender, pb::RaftMessage& message);
+  void ReceiveArrivals();
   pb::CheckpointPageResponse ReceiveCheckpointPage(pb::CheckpointPage& page);
   Status ForceElection(const pb::ForceElectionRequest& request);
   StateChecker& GetChecker() { return checker_; }
@@ -61,6 +62,8 @@ class ReplicaDriver final : public Replica, private WriteAheadLog::Listener {
   Status MakeNotLeaderError() const;
   Status ProposeStateCheck(const pb::StateCheck& check);
   void ScheduleFlush();
+  // Must precede each input of a follower's core.
+  void ReclaimAppends();
   void ApplyNextEntry();
   void HandleInstalledCheckpoint();
   Task<> RewriteLog();
@@ -78,7 +81,6 @@ class ReplicaDriver final : public Replica, private WriteAheadLog::Listener {
   uint64_t synced_index_ = 0;
   std::optional<uint64_t> syncing_index_;
   uint64_t leading_term_ = 0;  // Between StartLeading and StopLeading; otherwise 0.
-  TimePoint next_apply_time_;
   bool was_current_ = false;
   bool is_flush_scheduled_ = false;
   WriteBatch batch_;

@@ -1,8 +1,5 @@
 // How the leader brings one follower up to date: probing, pipelining with flow control, and checkpoints.
 #include <algorithm>
-#include <tuple>
-
-#include <absl/container/inlined_vector.h>
 
 #include "raft/core.h"
 
@@ -15,6 +12,10 @@ constexpr uint64_t kMessageDivisor = 32;
 // A connection refuses a message above kMaxMessageSize, and limits the bytes that are queued.
 constexpr uint64_t kMaxFlowControlBytes = 64 * kMiB;
 
+// After a rejection, entries and heartbeats share a connection for this long. The link or the log's reactor may be so
+// slow that each heartbeat would otherwise cause a repeat of the entries.
+constexpr Duration kFastPathRetryDelay = 2s;
+
 int64_t EncodeTime(TimePoint time) { return time.time_since_epoch().count(); }
 
 }  // namespace
@@ -22,48 +23,37 @@ int64_t EncodeTime(TimePoint time) { return time.time_since_epoch().count(); }
 // Send times double as sequence numbers, so they increase even when the clock has not.
 TimePoint Core::MakeSendTime(TimePoint now) { return last_send_time_ = std::max(now, last_send_time_ + 1ns); }
 
-// Each batch is a race with the voters that get every entry at once, and the winners take that role.
-void Core::SelectBatchedPeers() {
-  absl::InlinedVector<Peer*, 8> voters;
-  for (auto& [node, peer] : peers_) {
-    if (peer.is_current && peer.mode == Peer::Mode::kReplicate && IsVoter(node)) {
-      voters.push_back(&peer);
-    } else {
-      peer.is_batched = false;
-    }
-  }
-  std::ranges::sort(voters, std::greater(),
-                    [](const Peer* peer) { return std::tuple(peer->durable_index, !peer->is_batched); });
-  for (size_t rank = 0; rank < voters.size(); ++rank) voters[rank]->is_batched = rank + 1 >= GetMajority();
-}
-
 void Core::SendAppendRequests(NodeId node, Peer& peer, TimePoint now) {
   if (peer.sent_index < log_.GetBase().index) {
     if (peer.mode == Peer::Mode::kReplicate) StartProbe(peer, log_.GetBase().index);
     peer.sent_index = log_.GetBase().index;
   }
+  if (peer.mode != Peer::Mode::kReplicate) {
+    peer.uses_fast_path = false;
+  } else if (options_.uses_fast_path && peer.is_current && now >= peer.fast_path_time &&
+             peer.matched_index == peer.sent_index) {
+    peer.uses_fast_path = true;  // No entry is in flight that it could overtake.
+  }
   const uint64_t flow_control_bytes = std::min(options_.retained_bytes, kMaxFlowControlBytes);
-  // While the leader's own disk is behind, a commit needs one more follower.
-  const bool is_deferred =
-      peer.is_batched && now < peer.batch_time && transfer_target_ == 0 && durable_index_ >= commit_index_;
-  if (is_deferred && peer.sent_index < log_.GetLastIndex())
-    next_batch_time_ = std::min(next_batch_time_, peer.batch_time);
-  while (!is_deferred && peer.mode == Peer::Mode::kReplicate && peer.sent_index < log_.GetLastIndex() &&
+  while (peer.mode == Peer::Mode::kReplicate && peer.sent_index < log_.GetLastIndex() &&
          log_.GetBytesAfter(peer.durable_index) <
              log_.GetBytesAfter(peer.sent_index) + flow_control_bytes / kWindowDivisor) {
-    Log::Entries& entries = *AddAppendRequest(node, peer, now).mutable_entries();
+    Log::Entries& entries = *AddAppendRequest(node, peer, peer.sent_index, now).mutable_entries();
+    messages_.back().uses_fast_path = peer.uses_fast_path;
     log_.CopyEntriesAfter(peer.sent_index, flow_control_bytes / kMessageDivisor, entries);
     peer.sent_index += entries.size();
-    peer.batch_time = now + options_.batch_interval;
   }
-  // A heartbeat names the last entry sent, so a follower that has lost a request rejects it.
-  if (std::exchange(peer.needs_heartbeat, false)) AddAppendRequest(node, peer, now);
+  if (!std::exchange(peer.needs_heartbeat, false)) return;
+  // A heartbeat names the last entry that must have arrived, so a follower that has lost a request rejects it.
+  const uint64_t arrived_index =
+      std::clamp(std::max(peer.matched_index, peer.overdue_index), log_.GetBase().index, peer.sent_index);
+  AddAppendRequest(node, peer, peer.uses_fast_path ? arrived_index : peer.sent_index, now);
 }
 
-pb::AppendRequest& Core::AddAppendRequest(NodeId node, const Peer& peer, TimePoint now) {
+pb::AppendRequest& Core::AddAppendRequest(NodeId node, const Peer& peer, uint64_t previous_index, TimePoint now) {
   pb::AppendRequest& request = *AddMessage(node).mutable_append_request();
-  request.set_previous_index(peer.sent_index);
-  request.set_previous_term(log_.GetPosition(peer.sent_index).term);
+  request.set_previous_index(previous_index);
+  request.set_previous_term(log_.GetPosition(previous_index).term);
   request.set_commit_index(commit_index_);
   request.set_replicated_index(replicated_index_);
   request.set_send_time(EncodeTime(MakeSendTime(now)));
@@ -107,7 +97,6 @@ void Core::ReceiveAppendResponse(NodeId sender, const pb::RaftMessage& message, 
   }
   ConfirmPeers();
   AdvanceCommitIndex();
-  SelectBatchedPeers();
 }
 
 // Discards what earlier incarnations acknowledged. The new one must store everything that they may have stored.
@@ -120,6 +109,7 @@ void Core::ResetPeer(Peer& peer, uint64_t incarnation, TimePoint now) {
 
 void Core::HandleRejection(Peer& peer, const pb::AppendResponse& response) {
   if (peer.mode == Peer::Mode::kSendCheckpoint) return;
+  if (std::exchange(peer.uses_fast_path, false)) peer.fast_path_time = peer.contact_time + kFastPathRetryDelay;
   uint64_t index = response.matched_index();
   // The follower skips a whole conflicting term, of which only the end may differ. So it may still match at the base.
   if (peer.sent_index > log_.GetBase().index) index = std::max(index, log_.GetBase().index);

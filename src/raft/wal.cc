@@ -13,13 +13,8 @@ constexpr Duration kDeletionPollInterval = 10ms;
 
 WriteAheadLog::WriteAheadLog(Environment& environment)
     : environment_(environment),
-      log_reactor_(environment.log_reactor.value_or(environment.reactors.front())),
+      log_reactor_(environment.log_reactor.value()),
       acknowledgements_(*log_reactor_.network, environment.reactors.size()) {}
-
-WriteAheadLog::~WriteAheadLog() {
-  const std::lock_guard lock(writer_guard_->mutex);
-  writer_guard_->is_destroyed = true;
-}
 
 Result<DurableState> WriteAheadLog::Attach(GroupId group_id, Listener& listener) {
   const std::lock_guard lock(mutex_);
@@ -66,28 +61,22 @@ void WriteAheadLog::StartWriting() {
     const std::lock_guard lock(mutex_);
     if (queue_.empty() || std::exchange(is_writing_, true)) return;
   }
-  log_reactor_.loop->Post(MakeWriteCallback());
-}
-
-Function<void()> WriteAheadLog::MakeWriteCallback() {
-  return [this, guard = writer_guard_] {
-    const std::lock_guard lock(guard->mutex);
-    if (!guard->is_destroyed) writer_task_.Spawn(WriteQueuedRecords());
-  };
+  log_reactor_.loop->Post([this, lifetime = std::weak_ptr(lifetime_)] {
+    if (!lifetime.expired()) writer_task_.Spawn(WriteQueuedRecords());
+  });
 }
 
 Task<> WriteAheadLog::WriteQueuedRecords() {
-  std::optional<Write> write = PrepareWrite();
-  if (!write) co_return;
-  const Segment& segment = write->segment;
-  write_timer_.RecordStart(GetNow());
-  const Status status = co_await segment.file->WriteAndSync(segment.end_offset, std::move(write->bytes));
-  write_timer_.RecordEnd(GetNow());
-  // A retry could succeed although the kernel has dropped the dirty pages.
-  if (!status.ok()) AbortProcess(fmt::format("cannot write {}: {}", segment.path, status.ToString()));
-  CompleteWrite(*write);
-  // The next write blocks the loop, so it must follow the network's flush.
-  log_reactor_.loop->PostWhenIdle(MakeWriteCallback());
+  while (std::optional<Write> write = PrepareWrite()) {
+    const Segment& segment = write->segment;
+    write_timer_.RecordStart(GetNow());
+    const Status status = co_await segment.file->WriteAndSync(segment.end_offset, std::move(write->bytes));
+    write_timer_.RecordEnd(GetNow());
+    // A retry could succeed although the kernel has dropped the dirty pages.
+    if (!status.ok()) AbortProcess(fmt::format("cannot write {}: {}", segment.path, status.ToString()));
+    CompleteWrite(*write);
+    co_await Sleep(0s);  // The loop serves its sockets, because the next write may block it.
+  }
 }
 
 // Takes the queued records that fit into one segment. Without any, gives up the writer's role.

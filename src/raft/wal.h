@@ -57,9 +57,6 @@ class WriteAheadLog {
   // Runs on the first reactor.
   static Task<Result<std::unique_ptr<WriteAheadLog>>> Open(Environment& environment);
 
-  // Waits for a write that blocks the log's loop.
-  ~WriteAheadLog();
-
   // The methods below run on the reactor of the group, `group % reactor_count`.
 
   // Returns the group's recovered state. A group can be attached once, and again after DeleteGroup.
@@ -118,7 +115,6 @@ class WriteAheadLog {
   Task<> MaintainSpareSegments();
 
   // wal.cc
-  Function<void()> MakeWriteCallback();
   Task<> WriteQueuedRecords();
   std::optional<Write> PrepareWrite();
   void CompleteWrite(Write& write);
@@ -149,12 +145,6 @@ class WriteAheadLog {
   uint64_t next_file_number_ = 1;  // First reactor only, as is the notifier.
   Notifier segment_started_;
   std::shared_ptr<int> lifetime_ = std::make_shared<int>();
-  // Held while the log's loop runs in this object.
-  struct WriterGuard {
-    std::mutex mutex;
-    bool is_destroyed = false;
-  };
-  std::shared_ptr<WriterGuard> writer_guard_ = std::make_shared<WriterGuard>();
   TaskScope writer_task_;
   TaskScope segment_task_;
 };

@@ -20,6 +20,8 @@ inline constexpr Duration kFrameAgeUnit = 50ms;
 
 // The reactor key in the hello of a shared connection, which carries a client's requests to all reactors of a node.
 inline constexpr uint32_t kAllReactors = UINT32_MAX;
+// Selects the reactor that writes a metadata server's log.
+inline constexpr uint32_t kLogReactorKey = UINT32_MAX - 1;
 
 enum class FrameKind : uint8_t {
   kHello = 1,

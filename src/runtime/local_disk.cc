@@ -11,6 +11,7 @@
 #include "common/limits.h"
 #include "runtime/corrupt_store.h"
 #include "runtime/local_file.h"
+#include "runtime/log_writer.h"
 #include "runtime/rocksdb_store.h"
 #include "runtime/worker_pool.h"
 
@@ -25,6 +26,8 @@ constexpr size_t kPageSize = 4 * kKiB;
 constexpr size_t kDirectAlignment = 4 * kKiB;  // A multiple of the logical block sizes of disks.
 // A log's sync waits for all that is queued at the device, so a larger write goes there one slice at a time.
 constexpr size_t kMaxSliceSize = 256 * kKiB;
+// For the zeros of a new log file, which are written while the log is busy.
+constexpr size_t kPreparationSliceSize = 64 * kKiB;
 
 struct DiskPools {
   WorkerPool log{"firn-disk-log", kLogThreadCount, LoopOptions::GetDefaultPollDuration() / 5};
@@ -92,8 +95,10 @@ struct BlockingFile {
       const std::string_view slice = data.substr(0, step - offset % step);
       data.remove_prefix(slice.size());
       FIRN_RETURN_IF_ERROR(Write(offset, slice));
-      if (!prepares_log && !data.empty()) FIRN_RETURN_IF_ERROR(WriteBack(offset, slice.size()));
       offset += slice.size();
+      if (data.empty() || (prepares_log && offset % kPreparationSliceSize != 0)) continue;
+      const uint64_t unwritten_size = prepares_log ? kPreparationSliceSize : slice.size();
+      FIRN_RETURN_IF_ERROR(WriteBack(offset - unwritten_size, unwritten_size));
     }
     return Sync();
   }
@@ -142,7 +147,10 @@ class LocalFile final : public File {
   }
 
   Task<Status> WriteAndSync(uint64_t offset, std::string data) override {
-    if (SystemLoop::GetCurrent().MayBlock()) co_return file_->WriteAndSync(offset, data);
+    if (LogWriter* writer = LogWriter::GetCurrent()) {
+      const std::optional<Status> status = co_await writer->Append(file_, file_->path, offset, data);
+      co_return status ? *status : file_->WriteAndSync(offset, data);
+    }
     WorkerPool& pool = data.size() <= kMaxLogWriteSize ? pools_.log : pools_.bulk;
     co_return co_await pool.Run(
         [file = file_, offset, data = std::move(data)] { return file->WriteAndSync(offset, data); });

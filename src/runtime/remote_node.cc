@@ -80,7 +80,8 @@ Channel& RemoteNode::SelectChannel(uint32_t reactor_key) {
 }
 
 Channel& RemoteNode::GetDirectChannel(uint32_t reactor_key) {
-  std::unique_ptr<Channel>& channel = direct_channels_[reactor_key % direct_channels_.size()];
+  std::unique_ptr<Channel>& channel =
+      reactor_key == kLogReactorKey ? log_channel_ : direct_channels_[reactor_key % direct_channels_.size()];
   if (!channel) channel = std::make_unique<Channel>(context_, node_, reactor_key, static_cast<Channel::Owner&>(*this));
   return *channel;
 }
@@ -175,7 +176,7 @@ void RemoteNode::CompleteCall(uint64_t call_id, Result<std::string_view> result)
 }
 
 void RemoteNode::HandleEstablished(Channel& channel, uint32_t reactor_count) {
-  if (reactor_count != direct_channels_.size()) {
+  if (&channel != log_channel_.get() && reactor_count != direct_channels_.size()) {
     // Any other connection leads to an earlier process of the node, or was chosen by the wrong reactor count.
     for (std::unique_ptr<Channel>& previous :
          std::exchange(direct_channels_, decltype(direct_channels_)(reactor_count))) {

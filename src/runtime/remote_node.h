@@ -72,6 +72,7 @@ class RemoteNode final : private Channel::Owner {
   // Indexed by reactor, and created on first use. Until a handshake tells the node's reactor count, it is taken to
   // be 1.
   std::vector<std::unique_ptr<Channel>> direct_channels_;
+  std::unique_ptr<Channel> log_channel_;  // For kLogReactorKey.
   std::vector<WaitingFrame> waiting_frames_;
   size_t waiting_size_ = 0;
   absl::flat_hash_map<uint64_t, PendingCall> calls_;

@@ -67,9 +67,9 @@ Result<std::unique_ptr<ServerHost>> ServerHost::Create(const ServerOptions& opti
                      options.max_direct_client_count);
   if (node->role == kMetaRole) {
     auto& log = host->log_thread_;
-    log.thread = std::make_unique<LoopThread>("firn-log", LoopOptions{.may_block = true});
-    log.object = log.thread->RunFunction([&] { return std::make_unique<TcpNetwork>(*context); });
-    host->environment_.log_reactor = {&log.thread->GetLoop(), log.object.get()};
+    log.thread = std::make_unique<LoopThread>("firn-log");
+    log.object = log.thread->RunFunction([&] { return std::make_unique<LogEndpoint>(*context); });
+    host->environment_.log_reactor = {&log.thread->GetLoop(), &log.object->network};
   }
   host->StartListeners();
   return host;
@@ -120,6 +120,10 @@ void ServerHost::HandOver(std::shared_ptr<Connection> connection, const CallCont
     auto& io_thread = io_threads_[shared_connection_count_++ % io_threads_.size()];
     io_thread.thread->GetLoop().Post(
         [&io_thread, connection = std::move(connection)] { io_thread.object->AdoptConnection(connection); });
+  } else if (caller.reactor_key == kLogReactorKey && log_thread_.thread) {
+    log_thread_.thread->GetLoop().Post([this, connection = std::move(connection), caller] {
+      log_thread_.object->acceptor.AdoptConnection(connection, caller);
+    });
   } else {
     auto& reactor = reactors_[caller.reactor_key % reactors_.size()];
     reactor.thread->GetLoop().Post([&reactor, connection = std::move(connection), caller] {

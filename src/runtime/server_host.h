@@ -6,6 +6,7 @@
 
 #include "runtime/connection_multiplexer.h"
 #include "runtime/listener.h"
+#include "runtime/log_writer.h"
 #include "runtime/output_thread.h"
 #include "runtime/reactor_acceptor.h"
 #include "runtime/runtime.h"
@@ -46,6 +47,17 @@ class ServerHost {
     ReactorAcceptor acceptor;
   };
 
+  struct LogEndpoint {
+    explicit LogEndpoint(const std::shared_ptr<const NetworkContext>& context)
+        : network(context),
+          acceptor(*context, network.GetDispatcher(), /*reactor=*/0, /*reactor_count=*/1, /*pipes=*/{},
+                   /*max_direct_client_count=*/0) {}
+
+    LogWriter writer;
+    TcpNetwork network;
+    ReactorAcceptor acceptor;
+  };
+
   ServerHost() = default;
   void StartThreads(uint32_t reactor_count, uint32_t io_thread_count, size_t max_direct_client_count);
   void StartListeners();
@@ -56,7 +68,7 @@ class ServerHost {
   UniqueDescriptor socket_;
   std::unique_ptr<Disk> disk_;
   Environment environment_;
-  ThreadWith<TcpNetwork> log_thread_;
+  ThreadWith<LogEndpoint> log_thread_;
   std::vector<ThreadWith<ReactorEndpoint>> reactors_;
   std::vector<ThreadWith<ConnectionMultiplexer>> io_threads_;
   std::atomic<size_t> shared_connection_count_ = 0;  // Since the start.

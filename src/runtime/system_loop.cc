@@ -54,8 +54,7 @@ void LoopInbox::Post(Function<void()> callback) {
 }
 
 SystemLoop::SystemLoop(LoopOptions options)
-    : may_block_(options.may_block),
-      poller_(options.max_poll_duration),
+    : poller_(options.max_poll_duration),
       epoll_(CheckDescriptor(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")),
       alarm_(CheckDescriptor(timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC | TFD_NONBLOCK), "timerfd_create")),
       random_(CreateRandomGenerator()) {

@@ -22,10 +22,8 @@ namespace firn {
 
 struct LoopOptions {
   // After activity the loop polls for up to this long before it sleeps, which saves the wakeup; 0 never polls. The
-  // default is 1 ms, or FIRN_POLL_MICROSECONDS from the environment. See journal/event_loop.md.
+  // default is 500 us, or FIRN_POLL_MICROSECONDS from the environment. See journal/short-commit.md.
   Duration max_poll_duration = GetDefaultPollDuration();
-  // File::WriteAndSync then runs on the loop's own thread, which saves two handoffs.
-  bool may_block = false;
 
   static Duration GetDefaultPollDuration();
 };
@@ -78,7 +76,6 @@ class SystemLoop final : public EventLoop {
   WallTime GetWallTime() override;
   uint64_t GetRandom() override;
 
-  bool MayBlock() const { return may_block_; }
   const std::shared_ptr<LoopInbox>& GetInbox() const { return inbox_; }
 
  private:
@@ -97,7 +94,6 @@ class SystemLoop final : public EventLoop {
   int ReadEvents(std::span<epoll_event> events, int timeout_milliseconds);
   void ControlEpoll(int operation, int descriptor, uint32_t events);
 
-  const bool may_block_;
   AdaptivePoller poller_;
   UniqueDescriptor epoll_;
   UniqueDescriptor alarm_;

@@ -2,22 +2,27 @@
 //
 // FIRN_DISK_FAULT_FILE names a control file, which is read again at every call. Each line is `FAULT VALUE DIRECTORY`
 // and affects the files below DIRECTORY, an absolute path without symbolic links:
-//   slow_sync MILLISECONDS  fsync and fdatasync take this much longer.
-//   fail_sync ERRNO         fsync and fdatasync fail with this error number.
+//   slow_sync MILLISECONDS  fsync, fdatasync and the submission of an asynchronous write take this much longer.
+//   fail_sync ERRNO         They fail with this error number.
 //   fail_read ERRNO         pread fails with this error number.
 //   corrupt_write BYTES     pwrite of at least this size succeeds, but stores its middle byte inverted.
 //   available BYTES         statvfs reports this much free space. With 0, writes that extend a file fail with ENOSPC.
 //   slow_reply MILLISECONDS  writev of a reply with a body to the FUSE device DIRECTORY begins this much later.
 
 #include <dlfcn.h>
+#include <linux/aio_abi.h>
 #include <linux/fuse.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
+#include <sys/syscall.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
+#include <array>
+#include <bit>
 #include <cerrno>
 #include <chrono>
+#include <cstdarg>
 #include <cstdint>
 #include <cstdlib>
 #include <filesystem>
@@ -25,6 +30,8 @@
 #include <optional>
 #include <string>
 #include <thread>
+#include <tuple>
+#include <utility>
 
 // The definition of `function` that this library hides.
 #define FIRN_GET_NEXT(function)                                                                    \
@@ -86,6 +93,23 @@ extern "C" {
 int fsync(int descriptor) { return InjectSyncFault(descriptor) ? -1 : FIRN_GET_NEXT(fsync)(descriptor); }
 
 int fdatasync(int descriptor) { return InjectSyncFault(descriptor) ? -1 : FIRN_GET_NEXT(fdatasync)(descriptor); }
+
+// The C library has no wrappers for asynchronous I/O. The error of a write appears in its event.
+__attribute__((no_sanitize("address"))) long syscall(long number, ...) noexcept {
+  thread_local int write_error_number = 0;
+  std::array<long, 6> arguments{};
+  va_list list;
+  va_start(list, number);
+  for (long& argument : arguments) argument = va_arg(list, long);
+  va_end(list);
+  if (number == SYS_io_submit && InjectSyncFault(static_cast<int>((*std::bit_cast<iocb**>(arguments[2]))->aio_fildes)))
+    write_error_number = errno;
+  const long result =
+      std::apply([number](auto... values) { return FIRN_GET_NEXT(syscall)(number, values...); }, arguments);
+  if (number == SYS_io_getevents && result == 1 && write_error_number != 0)
+    std::bit_cast<io_event*>(arguments[3])->res = -std::exchange(write_error_number, 0);
+  return result;
+}
 
 ssize_t write(int descriptor, const void* data, size_t size) {
   return InjectWriteFault(descriptor, size, std::nullopt) ? -1 : FIRN_GET_NEXT(write)(descriptor, data, size);

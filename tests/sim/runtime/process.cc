@@ -23,6 +23,9 @@ Process::Process(World& world, ProcessOptions options)
     SimLoop& loop = loops_.emplace_back(world.GetScheduler(), group_);
     environment_.reactors.push_back({&loop, &networks_.emplace_back(world.GetFabric(), *this, loop)});
   }
+  if (role_ != kMetaRole) return;
+  SimLoop& loop = loops_.emplace_back(world.GetScheduler(), group_);
+  environment_.log_reactor = {&loop, &networks_.emplace_back(world.GetFabric(), *this, loop)};
 }
 
 void Process::Spawn(Task<> task, size_t reactor) {

@@ -40,9 +40,12 @@ class Process {
   const std::string& GetName() const { return group_.name; }
   Role GetRole() const { return role_; }
   NodeId GetNodeId() const { return environment_.node; }
-  size_t GetReactorCount() const { return loops_.size(); }
+  size_t GetReactorCount() const { return environment_.reactors.size(); }
   SimLoop& GetLoop(size_t reactor = 0) { return loops_[reactor]; }
   SimNetwork& GetNetwork(size_t reactor = 0) { return networks_[reactor]; }
+  SimNetwork& FindNetwork(uint32_t reactor_key) {
+    return reactor_key == kLogReactorKey ? networks_.back() : networks_[reactor_key % GetReactorCount()];
+  }
   SimDisk& GetDisk() { return disk_; }
   // Empty unless the process is an archive node that connects to it.
   SimObjectStore& GetObjectStore() { return object_store_; }
@@ -112,7 +115,7 @@ class Process {
   Role role_;
   ServiceStarter start_service_;
   LoopGroup group_;
-  std::deque<SimLoop> loops_;
+  std::deque<SimLoop> loops_;  // Of the reactors, and then of a metadata node's log.
   std::deque<SimNetwork> networks_;
   SimDisk disk_;
   SimObjectStore object_store_{disk_.GetRandomSource()};

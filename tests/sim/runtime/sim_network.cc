@@ -164,7 +164,7 @@ void SimNetwork::SendRequest(Process& target, const FrameHeader& header, const g
   const auto request = std::make_shared<const Request>(Request{this, header, body.SerializeAsString(), is_duplicated});
   FIRN_CHECK(request->payload.size() <= kMaxMessageSize, "method {} sends {} bytes", header.method,
              request->payload.size());
-  SimNetwork& receiver = target.GetNetwork(header.reactor_key % target.GetReactorCount());
+  SimNetwork& receiver = target.FindNetwork(header.reactor_key);
   for (int copy = 0; copy < (is_duplicated ? 2 : 1); ++copy) {
     fabric_.Transmit({process_, target, header.method, header.reactor_key, &body, nullptr, request->payload},
                      request->payload.size(), receiver.loop_,

@@ -70,6 +70,15 @@ def get_cpu_seconds(pid):
     return 0
 
 
+def count_wakeups(pid):
+    """Counts the voluntary context switches of the threads that still exist."""
+    count = 0
+    for status in Path(f"/proc/{pid}/task").glob("*/status"):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            count += int(status.read_text().partition("\nvoluntary_ctxt_switches:")[2].split()[0])
+    return count
+
+
 def get_resident_bytes(pid):
     return int(Path(f"/proc/{pid}/statm").read_text().split()[1]) * os.sysconf("SC_PAGE_SIZE")
 

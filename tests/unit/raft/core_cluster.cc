@@ -4,8 +4,7 @@
 
 namespace firn::raft {
 
-CoreCluster::CoreCluster(NodeId voter_count, Duration batch_interval)
-    : voter_count_(voter_count), batch_interval_(batch_interval) {
+CoreCluster::CoreCluster(NodeId voter_count) : voter_count_(voter_count) {
   for (NodeId node = 1; node <= voter_count; ++node) Start(node);
   RunFor(2 * kHeartbeatInterval);
   EXPECT_EQ(FindLeader(), 1);
@@ -38,9 +37,7 @@ void CoreCluster::Start(NodeId id) {
   for (const pb::WalRecord& record : node.disk) durable.Replay(record);
   AppliedState applied;
   for (NodeId voter = 1; voter <= voter_count_; ++voter) applied.membership.add_voters(voter);
-  node.core.emplace(
-      CoreOptions{.group = 1, .node = id, .incarnation = random_() | 1, .batch_interval = batch_interval_},
-      std::move(durable), std::move(applied), now_);
+  node.core.emplace(CoreOptions{1, id, random_() | 1}, std::move(durable), std::move(applied), now_);
   node.pending_records.clear();
   node.checked_index = 0;
 }
@@ -66,7 +63,8 @@ void CoreCluster::FlushNode(NodeId id, Node& node, std::vector<Packet>& packets)
     node.disk.insert(node.disk.end(), node.pending_records.begin(), node.pending_records.end());
     node.core->HandleDurableRecords(std::exchange(node.pending_records, {}).size(), now_);
   }
-  for (auto& [destination, message] : node.core->TakeMessages(now_)) packets.push_back({id, destination, message});
+  for (const OutgoingMessage& outgoing : node.core->TakeMessages(now_))
+    packets.push_back({id, outgoing.destination, outgoing.message});
 }
 
 void CoreCluster::ExchangeMessages() {

@@ -24,7 +24,7 @@ class CoreCluster {
   using Records = std::vector<pb::WalRecord>;
 
   // Starts the voters 1 to `voter_count`, and runs until node 1 leads and all are current.
-  explicit CoreCluster(NodeId voter_count, Duration batch_interval = 0s);
+  explicit CoreCluster(NodeId voter_count);
 
   Core& GetCore(NodeId node) { return *nodes_.at(node).core; }
   TimePoint GetNow() const { return now_; }
@@ -67,7 +67,6 @@ class CoreCluster {
   void CheckInvariants();
 
   const NodeId voter_count_;
-  const Duration batch_interval_;
   TimePoint now_{1000s};
   std::mt19937_64 random_{1};
   std::map<NodeId, Node> nodes_;

@@ -27,38 +27,6 @@ TEST(CoreTest, CommitTakesOneRequestAndOneResponsePerFollower) {
   EXPECT_EQ(message_count, 4);
 }
 
-TEST(CoreTest, VotersBeyondTheMajorityGetEntriesInBatches) {
-  for (const NodeId voter_count : {3, 5}) {
-    CoreCluster cluster(voter_count, 2ms);
-    cluster.Propose(1, "first");
-    size_t message_count = 0;
-    cluster.HoldPackets([&](const Packet&) { return ++message_count == 0; });
-    for (int index = 0; index < 10; ++index) {
-      cluster.Propose(1, std::to_string(index));
-      EXPECT_TRUE(cluster.IsCommitted(std::to_string(index)));
-    }
-    EXPECT_EQ(message_count, 10 * (voter_count - 1));
-    EXPECT_LE(cluster.GetCore(1).GetTimerDeadline(), cluster.GetNow() + 2ms);
-    cluster.RunFor(2ms);
-    EXPECT_EQ(message_count, 11 * (voter_count - 1));
-    for (NodeId node = 2; node <= voter_count; ++node) EXPECT_TRUE(cluster.HasCommand(node, "9"));
-  }
-}
-
-TEST(CoreTest, StalledDiskDelaysOneCommitByTheBatchInterval) {
-  for (const NodeId stalled_node : {1, 2, 3}) {
-    CoreCluster cluster(3, 2ms);
-    cluster.Propose(1, "first");
-    cluster.SetDiskStalled(stalled_node, true);
-    cluster.Propose(1, "delayed");
-    EXPECT_TRUE(cluster.RunUntil([&] { return cluster.IsCommitted("delayed"); }, 2ms));
-    for (const char* command : {"third", "fourth"}) {
-      cluster.Propose(1, command);
-      EXPECT_TRUE(cluster.IsCommitted(command)) << "node " << stalled_node;
-    }
-  }
-}
-
 TEST(CoreTest, HeartbeatReportsOnlyDurableEntriesAndReplacesALostAcknowledgement) {
   CoreCluster cluster(3);
   cluster.Stop(3);
