@@ -64,6 +64,7 @@ bool NeedsRepair(const Links& links) {
 // The directories and names under which the content may have been written. Empty unless there are several.
 std::vector<std::pair<Fid, std::string_view>> ListPossibleNames(const Links& links) {
   std::vector<std::pair<Fid, std::string_view>> names;
+  names.reserve(links.names.size() + links.former_parents.size());
   for (const pb::RecoveryName& name : links.names) names.emplace_back(name.parent(), name.name());
   for (const Fid parent : links.former_parents) names.emplace_back(parent, "");
   const bool has_content = S_ISREG(links.inode.mode()) || S_ISDIR(links.inode.mode());
