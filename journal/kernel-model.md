@@ -38,7 +38,7 @@ The first 1,500 seeds made 3.0 million calls in 8 minutes of CPU time, and 9 fai
 | 2 | The event loop waited for a page whose holder had no CPU | The wait is real but ends by itself. The model now admits it unless the holder waits for the mount |
 | 1 | A `rename` of 300 ms gave `EISDIR` although its source was gone | The kernel decides that from two lookups. `LookupGuard` covers a gap of 10 ms, and the check admits the rest |
 
-The next 2,500 seeds had 3 failures. A `read` took 14 s for its `GETATTR` and 20 s for its fill; they now share 25 s. In the other two, `sendfile` saw an old size just
+The next 2,500 seeds had 3 failures. A `read` took 14 s for its `GETATTR` and 20 s for its fill; they now share 25 s. A later seed showed that this omitted the time in which the reply waits for the kernel's pages, so it now counts until the reply. In the other two, `sendfile` saw an old size just
 after its mount had been paused. No request precedes that call, so the runs with paused mounts no longer make it. The second of them came 0.35 s after the pause, during a
 resize, and was not analysed further.
 

@@ -1,8 +1,6 @@
 // The part of NamespaceHandlers that serves the GETATTR requests of read(2) and lseek(2).
 #include <sys/syscall.h>
 
-#include <absl/cleanup/cleanup.h>
-
 #include "common/retry_delays.h"
 #include "fuse/handlers/namespace_handlers.h"
 
@@ -29,9 +27,7 @@ Task<> FailSeekWhenOverdue(Request& request, Fid fid) {
 
 // The task does not suspend after the read of the size, which a write of this mount would make outdated.
 Task<Result<InodeInfo>> NamespaceHandlers::ReadOpenFileAttributes(Request& request, Fid fid) {
-  const absl::Cleanup record_duration = [&call = request.GetCall(), start_time = GetNow()] {
-    call.size_request = {call.GetRequestCount(), GetNow() - start_time};
-  };
+  request.GetCall().size_request = {request.GetCall().GetRequestCount(), GetNow()};
   TaskScope scope;
   if (!client_.HasLeasedAttributes(fid)) scope.Spawn(FailSeekWhenOverdue(request, fid));
   // A read waits as long for the attributes as for its data.

@@ -91,8 +91,10 @@ Task<Result<std::string>> ReadHandlers::ReadPages(const Request& request, FileHa
                                                   size_t length) {
   const Fid fid = files_.at(file).fid;
   TimePoint deadline = failed_fills_.BeginFill(fid, offset, length);
-  if (const CallRecord& call = request.GetCall(); call.size_request.request_count + 1 == call.GetRequestCount())
-    deadline = std::min(deadline, GetNow() + kMaxReadDuration - call.size_request.duration);
+  if (const CallRecord& call = request.GetCall(); call.size_request.request_count + 1 == call.GetRequestCount()) {
+    const Duration size_duration = call.reply_time - call.size_request.start_time;
+    deadline = std::min(deadline, GetNow() + std::max(kMaxReadDuration - size_duration, kMinFillTimeout));
+  }
   const Future<Result<std::string>> result;
   TaskScope scope;
   scope.Spawn(StoreResult(client_.Read(file, offset, length, RestoreMode::kFail), result));

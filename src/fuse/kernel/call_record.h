@@ -144,7 +144,7 @@ class CallRecord : public std::enable_shared_from_this<CallRecord> {
   // The latest GETATTR of a cached read, which a page fill of the same call may follow.
   struct SizeRequest {
     uint64_t request_count = 0;
-    Duration duration{};
+    TimePoint start_time;
   } size_request;
   bool is_in_path_walk = false;     // The latest request can be part of one.
   bool may_wait_for_inode = false;  // The call of the latest request may go on to lock the file that it has found.
