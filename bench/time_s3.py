@@ -15,8 +15,10 @@ import json
 import os
 import re
 import shutil
+import signal
 import socket
 import subprocess
+import sys
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -205,6 +207,7 @@ def main() -> None:
     parser.add_argument("--transfers", type=int, default=16, help="rclone's; its default is 4")
     parser.add_argument("--cluster-options", default="", help="for firn cluster up")
     options = parser.parse_args()
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))  # Stops the servers.
     options.directory = options.directory.resolve()
     workloads = [("large", options.large_files, options.large_mib * MIB), ("small", options.small_files, 4096)]
     lines = []

@@ -39,8 +39,29 @@ On a loaded machine with 32 cores, for one file that is archived, stored, releas
 | The example script | 85 MiB | 97 MiB | 10.4 s |
 | MinIO | 83 MiB | 81 MiB | 12.5 s |
 
-Throughput has not been compared with another S3 client. A volume is read four times after its read-back: for its checksum, its index, the
-upload, and on S3 the MD5. The first two could be one pass. Linking libcurl raised the CPU time of `firn --version` from 22 to 29 ms.
+Linking libcurl raised the CPU time of `firn --version` from 22 to 29 ms.
+
+### Against rclone
+
+`bench/time_s3.py`, with one archive node, rclone at 16 transfers, and everything on one disk. The load average was 100 to 900 on 32 cores, so only the
+CPU times and large ratios mean much. The goals were 0.8 times rclone's rate for large files, and twice for small ones.
+
+| Files | Archive: Firn, rclone | Restore: Firn, rclone | The node's peak memory |
+| --- | --- | --- | --- |
+| 8 of 64 MiB, three runs, MiB/s | 47, 211; 70, 136; 114, 250 | 162, 361; 149, 331; 175, 487 | 269 to 308 MiB |
+| 1 of 128 MiB, one data node | 30, 69 | 88, 166 | 90 MiB |
+| 1 of 1 GiB, one data node | 65, 74 | 130, 156 | 93 MiB |
+| 30,000 of 4 KiB (rclone: 3,000), files/s | 7,828, 270 | 12,594, 928 | 142 MiB |
+| 100,000 of 4 KiB | 10,500 | 12,900 | |
+
+**Large files miss the goal.** The archive node's profile was flat: 19% in the kernel's clearing of new pages, 11% in MD5, and 6% in TLS. The difference is
+work that rclone does not do. An archive syncs the spool, reads it back from the medium, and downloads the object again. A restore syncs the recalled volume, and
+then three replicas. These steps also follow one another for each volume, so a job of few volumes overlaps none of them.
+
+| Change | Effect |
+| --- | --- |
+| S3 hashes the verifying download without a file, and the index is written during the upload | The node's CPU time for 512 MiB fell from 4.8, 4.4 and 4.3 s to 4.3, 3.8 and 3.6 s, in alternating runs. The second change moves work and saves none, so this is the first one's. The durations, 5.6 to 6.6 s before and 4.5 to 11.0 s after, show nothing |
+| Not tried: uploading parts while the volume is written, and serving a volume while it downloads | They would overlap the steps. The second needs a rule for bytes that precede the check of the whole volume |
 
 ## What the simulator found
 
