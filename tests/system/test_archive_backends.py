@@ -1,5 +1,6 @@
 """The promises hold when the volumes are in a back end, also during its faults."""
 
+import contextlib
 import errno
 import itertools
 import json
@@ -105,6 +106,30 @@ def test_each_restore_ends_once_despite_crashes_of_movers_and_archive_nodes(clus
     for path in paths:
         assert_same_bytes((mount / path).read_bytes(), make_content(path, FILE_SIZE))
     cluster.assert_fsck_passes()
+
+
+@on_each_backend
+@pytest.mark.parametrize("is_killed", [True, False], ids=["killed", "paused"])
+def test_claim_of_a_failed_mover_is_reassigned(cluster, is_killed):
+    content = cluster.create_released_file("file", MIB)
+    failing_mover, spare_mover = cluster.list_processes("mover")
+    cluster.kill(spare_mover)
+    with contextlib.ExitStack() as stack:
+        # A back end's drives have no delay, so the data nodes keep the restore running.
+        with cluster.pause(*cluster.list_processes("data")):
+            reader = cluster.start_blocked_reader(cluster.mounts[0] / "file")
+            wait_until(lambda: cluster.get_status()["hsm"]["running"] == 1, "the claim", 60)
+            if is_killed:
+                cluster.kill(failing_mover)
+            else:
+                stack.enter_context(cluster.pause(failing_mover))
+        cluster.start(spare_mover)
+        assert_same_bytes(reader.result(60), content)
+        new_content = write_file(cluster.mounts[0] / "file", MIB, seed="new")
+    cluster.assert_fsck_passes()
+    assert_same_bytes((cluster.mounts[1] / "file").read_bytes(), new_content)
+    status = cluster.wait_until_idle()
+    assert (status["restores_completed"], status["restores_failed"]) == (1, 0)
 
 
 @on_each_backend
