@@ -201,3 +201,12 @@ taking neither leaves the `futimens` waiting. The README's two rows are the two 
 
 **The second probe stays.** `InodeProbes` looks as if the notification could replace it. But its `SETATTR` arrives while it holds the lock, and so separates two `write` calls of one thread exactly.
 The notification's result arrives after the lock has passed on, so a loop of appends of unknown length would never show the end of a call.
+
+**So do these reads of `/proc/PID/stack`.** From reading, `/proc/PID/syscall` can replace none of them:
+
+| File | Why not |
+| --- | --- |
+| `working_directories.cc` | It looks for a `chdir` that has no CPU, for which `syscall` says only `running` |
+| `thread_status.cc` | io_uring issues a linked request while `syscall` still shows the preceding `write` |
+| `fault_suspender.cc` | A read-ahead of one page and a fill for which the thread waits send the same request, and any fault shows as no call |
+| `renamed_names.cc` | It tells the lookups of one `rename` apart |
