@@ -162,6 +162,7 @@ Task<> FileRegistration::ShareWrites(std::shared_ptr<ClientFile> file) {
 }
 
 Task<> FileRegistration::RequestWriteMode(std::shared_ptr<ClientFile> /*file*/, pb::WriteMode write_mode) {
+  if (IsUpgradePending()) file_.session.RecordWritableFile(file_.fid);
   renewal_time_ = kNoDeadline;
   const TimePoint request_time = GetNow();
   renewal_deadline_ = request_time + kRenewalInterval;

@@ -26,6 +26,8 @@ class FileRegistration {
   // Of the latest result of Register; see OpenedFile.
   bool HasBufferedAttributes() const { return has_buffered_attributes_; }
 
+  // Whether a create has granted WRITE_SOLE, and the first write has yet to ask for WRITE_EXCLUSIVE.
+  bool IsUpgradePending() const { return renewal_time_ == TimePoint(); }
   // Starts a renewal if one is due.
   pb::WriteMode GetWriteMode();
   // See the methods of Client.

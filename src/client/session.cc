@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "common/checksum.h"
 #include "common/lease_terms.h"
 #include "common/retry_delays.h"
 #include "common/transient_errors.h"
@@ -22,6 +23,9 @@ constexpr int kMaxOutstandingPolls = 8;
 // A revocation that came with the response to a mutation is normally acknowledged by the next request. If another
 // client waits for it, the shard delivers it again at once.
 constexpr Duration kOwnAcknowledgementDelay = 200ms;
+
+// After a read or an attach, the shard may ignore one filter as too early, and keeps that read with the next.
+constexpr int kFiltersAfterRead = 3;
 
 constexpr Duration kMaxFailFastGap = 100ms;
 constexpr Duration kMaxFailFastDuration = 2s;
@@ -97,6 +101,7 @@ Task<Status> Session::BeginAttempt(pb::SessionHeader& header, bool is_mutation, 
   while ((id_ == 0 || (is_mutation && MayHaveExpired())) && GetNow() < deadline) co_await contacted_.Wait(deadline);
   if (GetNow() >= deadline) co_return Status(pb::UNAVAILABLE, fmt::format("no time left to call shard {}", shard_));
   FillHeader(header);
+  required_filter_count_ = kFiltersAfterRead;
   co_return Status();
 }
 
@@ -184,6 +189,14 @@ void Session::RecordBufferedWrite() {
 void Session::RecordWritableFile(Fid fid) {
   handles_.RecordWritableFile(fid);
   if (IsPollTooLong()) state_changed_.NotifyAll();
+}
+
+void Session::ReportKnownInodes(const FidFilter& filter) {
+  const uint64_t hash = ComputeHash(filter.GetBytes());
+  if (std::exchange(filter_hash_, hash) == hash && required_filter_count_ == 0) return;
+  required_filter_count_ = std::max(required_filter_count_ - 1, 0);
+  unsent_filter_.emplace().set_bits(filter.GetBytes());
+  *unsent_filter_->mutable_time() = leader_clock_.ConvertTime(GetNow());
 }
 
 Duration Session::GetPollDuration() const {
@@ -308,6 +321,7 @@ Task<> Session::Attach() {
   term_ = announced_term_;
   pb::PollRequest request = MakePollRequest();
   request.set_is_attach(true);
+  required_filter_count_ = kFiltersAfterRead;
   handles_.ListOpenHandles(request);
   for (const auto& [request_id, handle_sequence] : live_requests_) {
     if (handle_sequence == 0) continue;
@@ -329,6 +343,8 @@ pb::PollRequest Session::MakePollRequest() {
     time->set_time_ns(time->time_ns() + (GetNow() - poll_response_time_).count());
     *request.mutable_echoed_time() = std::move(*time);
   }
+  if (context_.options.observer == nullptr) unsent_filter_.emplace();
+  if (unsent_filter_) *request.mutable_known_inodes() = *std::exchange(unsent_filter_, std::nullopt);
   for (auto& [fid, report] : std::exchange(buffer_reports_, {})) *request.add_buffer_reports() = std::move(report);
   return request;
 }

@@ -15,6 +15,7 @@
 #include "cluster/leader_clock.h"
 #include "cluster/meta_methods.h"
 #include "cluster/shard_router.h"
+#include "common/fid_filter.h"
 #include "io/task_scope.h"
 
 namespace firn {
@@ -81,6 +82,9 @@ class Session {
   void RecordWritableFile(Fid fid);
   // For the next poll.
   void ReportBuffer(pb::BufferReport report) { buffer_reports_[report.fid()] = std::move(report); }
+
+  // For the next poll. `filter` has just been built; see pb::InodeFilter.
+  void ReportKnownInodes(const FidFilter& filter);
 
   // Lists `fid` in PollRequest.pending_unlocks until the task is cancelled.
   Task<> ReportPendingUnlock(Fid fid);
@@ -183,6 +187,9 @@ class Session {
   Duration poll_duration_ = kLongPollDuration;
   TimePoint short_polls_end_time_;
   std::map<Fid, pb::BufferReport> buffer_reports_;
+  std::optional<pb::InodeFilter> unsent_filter_;
+  uint64_t filter_hash_ = 0;                // Of the last one.
+  int required_filter_count_ = 0;           // That the shard needs even if they are unchanged.
   std::vector<pb::PageState> page_states_;  // Sent with acknowledged_sequences_.
   int late_poll_count_ = 0;      // Consecutive polls of full duration that have used over half of the usual margin.
   TimePoint poll_timeout_time_;  // Of the latest poll.

@@ -23,6 +23,20 @@ absl::InlinedVector<Fid, 2> ListRemovedFiles(const pb::Mutation& mutation) {
 
 }  // namespace
 
+SessionPool::SessionPool(ShardRouter& router, const ClusterConfig& config, const ClientOptions& options)
+    : context_{.router = router, .config = config, .options = options} {
+  if (options.observer != nullptr) tasks_.Spawn(ReportKnownInodes());
+}
+
+Task<> SessionPool::ReportKnownInodes() {
+  while (true) {
+    co_await Sleep(GetMaxAttributeAge(context_.config.lease_duration) * 3 / 2);
+    absl::flat_hash_map<ShardId, FidFilter> filters;
+    context_.options.observer->VisitInodes([&filters](Fid fid) { filters[GetShard(fid)].Add(fid); });
+    for (auto& [shard, session] : sessions_) session.ReportKnownInodes(filters[shard]);
+  }
+}
+
 void SessionPool::PrepareCredentials(const Caller& caller, Fid fid, uint32_t access_bits) {
   if (caller.HasLoadedGroups()) return;
   const pb::Attributes* permissions = GetCache(fid).FindPermissions(fid);

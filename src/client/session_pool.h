@@ -9,8 +9,7 @@ namespace firn {
 // The sessions of one client, by shard.
 class SessionPool {
  public:
-  SessionPool(ShardRouter& router, const ClusterConfig& config, const ClientOptions& options)
-      : context_{.router = router, .config = config, .options = options} {}
+  SessionPool(ShardRouter& router, const ClusterConfig& config, const ClientOptions& options);
 
   // Requests for a FID whose shard does not exist fail with STALE.
   Session& GetSession(Fid fid) { return GetShardSession(GetShard(fid)); }
@@ -52,12 +51,14 @@ class SessionPool {
   Session& GetShardSession(ShardId shard) { return sessions_.try_emplace(shard, context_, shard).first->second; }
 
   void RecordAddedNames(const pb::Mutation& mutation);
+  Task<> ReportKnownInodes();
 
   // Permissions may have changed since PrepareCredentials.
   static bool LoadGroupsIfDenied(const Caller& caller, ErrorCode code);
 
   SessionContext context_;
   std::map<ShardId, Session> sessions_;
+  TaskScope tasks_;
 };
 
 }  // namespace firn

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "common/function.h"
 #include "common/ids.h"
 #include "common/limits.h"
 #include "common/result.h"
@@ -42,6 +43,8 @@ class CacheObserver {
   virtual void RecordAttach(ShardId /*shard*/) {}
   // Another client has changed the owner or the group of `fid`. Unlike the others, this task may read the inode.
   virtual Task<> RefreshOwner(Fid /*fid*/) { co_return; }
+  // Visits the inodes for which it needs that call.
+  virtual void VisitInodes(FunctionRef<void(Fid)> /*visit*/) {}
 };
 
 struct ClientOptions {

@@ -31,6 +31,9 @@ class KernelObserver : public CacheObserver {
   Task<> RefreshOwner(Fid fid) override {
     if (handlers_) co_await handlers_->owners.RefreshOwner(fid);
   }
+  void VisitInodes(FunctionRef<void(Fid)> visit) override {
+    if (handlers_) handlers_->owners.VisitInodes(visit);
+  }
 
  private:
   KernelCache& kernel_cache_;

@@ -28,6 +28,12 @@ Task<> OwnerTracker::RefreshNodes(Fid fid, Node current_node, Future<bool> is_do
   is_done.Set(true);
 }
 
+void OwnerTracker::VisitInodes(FunctionRef<void(Fid)> visit) const {
+  refresher_.VisitNodes([&](Node node) {
+    if (nodes_.IsKnown(node)) visit(nodes_.GetFid(node));
+  });
+}
+
 void OwnerTracker::StartShardRefresh(ShardId shard) {
   shard_refreshes_[shard].CancelAll();
   shard_refreshes_[shard].Spawn(RefreshUsedNodes(shard));

@@ -19,6 +19,8 @@ class OwnerTracker {
   // Updates the nodes of `fid` other than `current_node`, and waits for at most 1 s. The task may outlive this object.
   Task<> RefreshOwner(Fid fid, Node current_node = 0);
 
+  void VisitInodes(FunctionRef<void(Fid)> visit) const;
+
   // For a new leader or session, which has lost the reports that this mount had yet to receive.
   void StartShardRefresh(ShardId shard);
 

@@ -226,7 +226,7 @@ void LeaderCore::HandleApplied(uint64_t index, const pb::Command& command, Shard
   requester.ends_intent = command.has_finish_intent();
   std::shared_ptr<PendingChange> change = sessions_.Revoke(outcome.effects.changed_leases, read, requester);
   if (const Fid fid = outcome.result.mutate().attributes().fid(); GetShard(fid) == GetShardId()) {
-    readers_.RecordReader(fid, requester.session_id);
+    RecordReader(fid, requester.session_id);
   }
   std::shared_ptr<PendingChange> owner_reports;
   if (const Fid fid = FindChangedOwner(command, outcome);

@@ -63,12 +63,17 @@ class LeaderCore final : public LeaderContext {
   const LockStore& GetLocks() const { return resources_.state_machine.GetLocks(); }
   const SessionStore& GetStoredSessions() const { return resources_.state_machine.GetSessions(); }
   SessionTable& GetSessions() { return sessions_; }
-  ReaderTable& GetReaders() { return readers_; }
   SnapshotTable& GetSnapshots() { return snapshots_; }
   StorageWitness& GetWitness() { return witness_; }
   LateProposals& GetLateProposals() { return late_proposals_; }
   // Comparable with ShardState::entry_index.
   uint64_t GetAppliedIndex() const { return GetIndexOffset(GetState()) + resources_.replica.GetAppliedIndex(); }
+
+  // For each inode of this shard whose attributes a response has.
+  void RecordReader(Fid fid, uint64_t session_id) {
+    readers_.RecordReader(fid, session_id);
+    sessions_.RecordReader(session_id, fid);
+  }
 
   pb::LeaderTime GetLeaderTime() const;
   // Also true for a time of another term.
