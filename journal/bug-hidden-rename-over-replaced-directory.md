@@ -8,9 +8,13 @@ after the lookup of the kernel's only retry, the mount asked for another retry. 
 **Fix.** If that directory has been removed, the mark is harmless, so the rename replaces the current target, as `rmdir` does. If it has moved and the lookup's
 check for entries had timed out, the check is repeated. That second case is from reading, and no test shows it. No attempt failed.
 
-**Left.** `ESTALE` remains if an empty target is moved away at that point. A rename on a link with a delay of 100 ms times out while another mount replaces its
-target without a pause for 10 s: each request names the inode that it replaces, which is one round trip old. The client cannot fix that, because its read of the
-target and its request are always a round trip apart. The shard has to read the target itself, which needs a field in `Rename` that allows any target. Not built.
+**Left.** `ESTALE` remains if an empty target is moved away at that point.
+
+**A slow link.** With a delay of 100 ms the rename timed out while another mount kept replacing its target: each request named the inode that it replaces, which
+was one round trip old. The client cannot fix that. Once it has seen the target change, it now leaves the type out, and the leader reads the target just before it
+plans the steps. The coordinator must be the highest shard of a transaction, so the client sends the request to the highest shard on which it has seen the
+target, and that shard may have no step of its own. A first version set an error when the read failed. That error would have entered the log without meeting the
+intents of an earlier delivery of the same request, and could have been stored for a rename that succeeded.
 
 **Cost.** One read and a second rename, only where the call used to fail.
 

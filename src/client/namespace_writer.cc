@@ -194,7 +194,14 @@ Task<Result<pb::DirectoryEntry>> NamespaceWriter::Rename(const Caller& caller, p
       }
     } else if (status.code() == pb::ENTRY_CHANGED && !caller.expects_last_link) {
       FIRN_CO_RETURN_IF_ERROR(co_await FillFromLookup(caller, source_parent, source, deadline));
+      const Fid previous_target = target.fid();
+      const bool was_any_target = previous_target != 0 && target.type() == 0;
       FIRN_CO_RETURN_IF_ERROR(co_await FillFromLookup(caller, target_parent, target, deadline));
+      // It may be replaced again within a round trip, so the highest shard that it has been on reads it.
+      if (caller.expected_inode == 0 && (target.fid() != previous_target || was_any_target)) {
+        target.set_fid(std::max(previous_target, target.fid()));
+        target.clear_type();
+      }
     } else if (!status.ok()) {
       co_return status;
     }

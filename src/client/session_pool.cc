@@ -3,7 +3,6 @@
 #include <sys/stat.h>
 
 #include <absl/cleanup/cleanup.h>
-#include <absl/container/inlined_vector.h>
 
 #include "common/mutation_routing.h"
 #include "common/transient_errors.h"
@@ -11,14 +10,10 @@
 namespace firn {
 namespace {
 
-// The inodes other than directories that lose a name in `mutation`.
-absl::InlinedVector<Fid, 2> ListRemovedFiles(const pb::Mutation& mutation) {
-  absl::InlinedVector<Fid, 2> fids;
-  for (const pb::DirectoryEntry* entry :
-       {&mutation.remove().entry(), &mutation.rename().source(), &mutation.rename().target()}) {
-    if (entry->fid() != 0 && !S_ISDIR(entry->type())) fids.push_back(entry->fid());
-  }
-  return fids;
+// The inode other than a directory that `mutation` removes or moves, or 0.
+Fid FindRemovedFile(const pb::Mutation& mutation) {
+  const pb::DirectoryEntry& entry = mutation.has_rename() ? mutation.rename().source() : mutation.remove().entry();
+  return S_ISDIR(entry.type()) ? 0 : entry.fid();
 }
 
 }  // namespace
@@ -67,12 +62,12 @@ Task<Result<pb::MutateResponse>> SessionPool::Mutate(const Caller& caller, pb::M
       locked != context_.lock_session_ids.end()) {
     mutation.set_lock_session_id(locked->second);
   }
-  const auto removed_fids = ListRemovedFiles(mutation);
-  for (const Fid fid : removed_fids) GetCache(fid).BeginRemoval(fid);
+  const Fid removed_fid = FindRemovedFile(mutation);
+  if (removed_fid != 0) GetCache(removed_fid).BeginRemoval(removed_fid);
   bool is_outcome_known = false;
-  const absl::Cleanup end_removals = [&] {
-    const TimePoint end_time = is_outcome_known ? GetNow() : std::max(GetNow(), deadline);
-    for (const Fid fid : removed_fids) GetCache(fid).EndRemoval(fid, end_time);
+  const absl::Cleanup end_removal = [&] {
+    if (removed_fid == 0) return;
+    GetCache(removed_fid).EndRemoval(removed_fid, is_outcome_known ? GetNow() : std::max(GetNow(), deadline));
   };
   pb::MutateRequest request;
   *request.mutable_mutation() = std::move(mutation);

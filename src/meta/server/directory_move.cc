@@ -6,6 +6,7 @@
 
 #include "cluster/meta_methods.h"
 #include "io/future.h"
+#include "meta/server/pending_targets.h"
 #include "meta/server/transaction_coordinator.h"
 #include "meta/txn/methods.h"
 
@@ -68,6 +69,12 @@ Task<> ReadNeededShards(LeaderCore& core, const Steps& steps, Fid new_parent, Ti
 }
 
 }  // namespace
+
+Task<> TransactionCoordinator::ReadRenameTarget(const pb::Credentials& caller, pb::Rename& rename) {
+  const Result<pb::DirectoryEntry> entry = co_await FetchEntry(core_.GetRouter(), caller, rename.target_parent(),
+                                                               rename.target().name(), GetNow() + kRequestTimeout / 2);
+  if (entry.ok()) SetRenameTarget(core_.GetShardId(), *entry, rename);
+}
 
 Task<Status> TransactionCoordinator::PrepareDirectoryMove(Transaction& transaction, const Steps& steps,
                                                           const pb::MoveTicket& ticket) {

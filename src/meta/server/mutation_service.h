@@ -6,6 +6,7 @@
 
 #include "meta/namespace/plan.h"
 #include "meta/server/import_guard.h"
+#include "meta/server/pending_targets.h"
 #include "meta/server/tiering_service.h"
 #include "meta/server/transaction_coordinator.h"
 
@@ -31,6 +32,7 @@ class MutationService {
   void RecordAppendAsRead(uint64_t session_id, Fid fid);
   Task<Result<LeaderCore::Applied>> ExecuteWritePart(pb::Command& command, uint32_t age_ms);
   Task<> WaitForOutdatedPages(uint64_t session_id, Fid fid, bool is_extension, TimePoint deadline);
+  Task<Result<LeaderCore::Applied>> ReplaceAnyTarget(pb::Command& command, uint32_t age_ms);
   Task<Result<LeaderCore::Applied>> Execute(pb::Command& command, uint32_t age_ms);
   Result<Plan> MakePlan(const pb::MutateCommand& command) const;
 
@@ -47,6 +49,7 @@ class MutationService {
   TieringService& tiering_;
   ImportGuard imports_{core_.GetRouter().GetMapClient()};
   std::map<RequestKey, Notifier> running_attempts_;
+  PendingTargets pending_targets_;
   bool is_disk_accepting_inline_data_ = false;
   // The file and the session of each change that waits in RecallAndExecute, and in WaitForOutdatedPages.
   std::multiset<std::pair<Fid, uint64_t>> blocked_changes_;

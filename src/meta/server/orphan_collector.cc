@@ -1,9 +1,13 @@
 #include "meta/server/orphan_collector.h"
 
+#include <absl/cleanup/cleanup.h>
+
 namespace firn::meta {
 namespace {
 
 constexpr Duration kCollectionInterval = 100ms;
+// While clients pin files. The pin of a name that keeps being replaced must arrive between two collections.
+constexpr Duration kPinCollectionInterval = 2s;
 
 // A lost or overtaken close leaves a handle that only a query removes.
 constexpr Duration kHandleQueryInterval = 3s;
@@ -35,6 +39,8 @@ Task<> OrphanCollector::Run() {
   while (true) {
     if (orphans_.empty()) co_await orphan_added_.Wait();
     co_await Sleep(kCollectionInterval);
+    if (sessions.GetHandles().GetLastPinTime() > GetNow() - kPinCollectionInterval)
+      co_await Sleep(kPinCollectionInterval - kCollectionInterval);
     co_await CollectClosedOrphans();
     if (GetNow() < next_query_time) continue;
     co_await ChargeOrphans(std::move(queried_orphans));
@@ -55,16 +61,20 @@ Task<> OrphanCollector::ChargeOrphans(std::vector<Fid> candidates) {
   }
 }
 
-// An orphan without a handle cannot be opened again, so the check still holds when the entry is applied.
 Task<> OrphanCollector::CollectClosedOrphans() {
+  HandleTable& handles = core_.GetSessions().GetHandles();
   for (Fid cursor = 0;;) {
     pb::Command command;
     pb::FidList& batch = *command.mutable_collect_orphans();
     for (auto orphan = orphans_.upper_bound(cursor); orphan != orphans_.end() && batch.fids_size() < kOrphansPerEntry;
          ++orphan) {
       cursor = *orphan;
-      if (!core_.GetSessions().GetHandles().IsOpen(cursor)) batch.add_fids(cursor);
+      if (!handles.IsOpen(cursor)) batch.add_fids(cursor);
     }
+    for (const Fid fid : batch.fids()) handles.Reserve(fid);
+    const absl::Cleanup unreserve = [&] {
+      for (const Fid fid : batch.fids()) handles.Unreserve(fid);
+    };
     if (batch.fids().empty() || !(co_await core_.Propose(command, kNoDeadline)).ok()) co_return;
     for (const Fid fid : batch.fids()) orphans_.erase(fid);
     if (batch.fids_size() < kOrphansPerEntry) co_return;

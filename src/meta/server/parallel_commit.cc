@@ -50,6 +50,7 @@ Task<bool> TransactionCoordinator::TryParallelCommit(const pb::Command& command,
   for (const pb::Step& step : mutate.steps()) {
     *prepares.try_emplace(GetStepShard(step), common).first->second.add_steps() = step;
   }
+  if (!prepares.contains(core_.GetShardId())) co_return false;  // See ReadRenameTarget.
   pb::Command own_prepare;
   if (command.has_deadline_ns()) own_prepare.set_deadline_ns(command.deadline_ns());
   *own_prepare.mutable_prepare() = std::move(prepares.extract(core_.GetShardId()).mapped());

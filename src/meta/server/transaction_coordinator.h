@@ -21,6 +21,8 @@ class TransactionCoordinator {
   explicit TransactionCoordinator(LeaderCore& core);
 
   bool NeedsTransaction(const Steps& steps) const;
+  // For a pb::Rename that accepts any target. If it cannot set that target, the steps fail with ENTRY_CHANGED.
+  Task<> ReadRenameTarget(const pb::Credentials& caller, pb::Rename& rename);
   // Whether a prepare on `shard` has failed, and that shard has served no read since.
   bool IsUnreachable(ShardId shard) const { return unreachable_shards_.contains(shard); }
 

@@ -29,6 +29,7 @@ class Process:
     address: str | None
     data_dir: str | None
     leader: bool
+    metrics_address: str | None
 
 
 def format_options(options):

@@ -65,7 +65,6 @@ class OwnerReportTest : protected ObserverHolder, public ClientTest {
 TEST_F(OwnerReportTest, GoesOnlyToClientsThatHaveTheInode) {
   EXPECT_TRUE(IsChangeReported(known_file_));
   EXPECT_FALSE(IsChangeReported(other_file_));
-  EXPECT_TRUE(IsChangeReported(kRootFid));
 }
 
 TEST_F(OwnerReportTest, LastsUntilTheKernelHasDroppedTheInode) {

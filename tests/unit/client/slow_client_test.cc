@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "io/future.h"
 #include "unit/client/client_fixture.h"
 
 namespace firn {
@@ -112,6 +113,49 @@ class BlockedInvalidationTest : public SlowClientTest, CacheObserver {
 TEST_F(BlockedInvalidationTest, DoesNotMakeTheClientSlow) {
   EXPECT_GE(RunChanges(10s), 700ms);
   EXPECT_THAT(GetShardStatus(kFirstShard).slow_clients(), IsEmpty());
+}
+
+TEST_F(SlowClientTest, RenameReplacesATargetThatKeepsBeingReplaced) {
+  CreateFile(first_, "source", {}, directory_);
+  CreateFile(second_, "target", {}, directory_);
+  const std::array parents = {directory_, CreateDirectory(second_, "higher", kFirstShard + 1)};
+  DelayFirstClient(100ms, /*probability=*/1);
+  const auto rename = world_.Start(*first_.process, first_->Rename(root_, directory_, "source", directory_, "target"));
+  while (!rename->has_value()) {
+    const Fid parent = parents[GetRandom() % parents.size()];
+    CreateFile(second_, "new", {}, parent);
+    EXPECT_OK(Run(second_, second_->Rename(root_, parent, "new", directory_, "target")));
+    world_.RunFor(5ms);
+  }
+  EXPECT_OK(**rename);
+  EXPECT_EQ(Run(second_, second_->Lookup(root_, directory_, "source")).code(), pb::NOT_FOUND);
+}
+
+TEST_F(SlowClientTest, PinKeepsAFileThatWasReplacedAfterItsLookup) {
+  for (int round = 0; round < 2; ++round) {
+    const Fid fid = CreateFile(second_, "replaced", {}, directory_);
+    EXPECT_OK(Run(second_, second_->Unlink(root_, directory_, "replaced")));
+    world_.RunFor(500ms);
+    EXPECT_EQ(Run(third_, third_->Open(root_, fid, kReadAccess)).code(), pb::STALE);
+    // The first pin delays the following collections.
+    EXPECT_EQ(Run(first_, first_->Open(root_, fid, /*access_bits=*/0)).code(), round == 0 ? pb::STALE : pb::OK);
+    if (round == 0) continue;
+    world_.RunFor(5s);
+    EXPECT_OK(Run(first_, first_->Open(root_, fid, kReadAccess)));
+  }
+}
+
+TEST_F(SlowClientTest, ConcurrentRenamesToOneNameNeedFewAttemptsEach) {
+  constexpr int kRenameCount = 100;
+  std::vector<std::string> names;
+  for (int index = 0; index < kRenameCount; ++index)
+    CreateFile(first_, names.emplace_back(std::to_string(index)), {}, directory_);
+  first_.request_counts.clear();
+  std::vector<Task<Status>> renames;
+  for (const std::string& name : names)
+    renames.push_back(first_->Rename(root_, directory_, name, directory_, "target"));
+  for (const Status& status : Run(first_, WhenAll(std::move(renames)))) EXPECT_OK(status);
+  EXPECT_LE(first_.request_counts[methods::kMutate.id], 3 * kRenameCount);
 }
 
 }  // namespace
