@@ -88,3 +88,5 @@ that load.
 
 With subscriptions to shared directories the main job made 83,000 lookup RPCs instead of 147,000 in the same 6 s, and its median
 at 30,000/s was 1.1 to 1.3 ms in three runs, against 1.3, 37 and 209 ms without (`request-path.md`). They stay on.
+
+Later the pushed entries and the subscriptions to shared directories were removed: see `contended-directories.md`.
