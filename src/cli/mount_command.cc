@@ -33,6 +33,7 @@ struct MountArguments {
   ClusterFiles files;
   std::string mount_point;
   bool cache_file_names = false;
+  bool invalidates_only_times = true;
   bool refuses_restores = false;
   bool keeps_access_times = false;
   ClientOptions client;
@@ -74,6 +75,7 @@ ExitStatus RunMountCommand(const MountArguments& arguments) {
                                 .mount_point = mount_point,
                                 .client = client,
                                 .cache_file_names = arguments.cache_file_names,
+                                .invalidates_only_times = arguments.invalidates_only_times,
                                 .request_observer = *exporter ? &(*exporter)->AddLoop() : nullptr,
                                 .create_ioctl_handler = CreateControlHandler,
                                 .on_ready = std::move(on_ready)}));
@@ -90,6 +92,10 @@ void AddMountCommand(CLI::App& app, ExitStatus& exit_status) {
                    "Do not spread the directories of a parallel job over the shards");
   command.add_flag("--cache-file-names", arguments->cache_file_names,
                    "Faster repeated stat; an unlink or rename on another mount may wait up to 1 s");
+  // For tests and measurements of the path that older kernels take.
+  command.add_option("--invalidate-only-times", arguments->invalidates_only_times)
+      ->envname("FIRN_INVALIDATE_ONLY_TIMES")
+      ->group("");
   command.add_flag("--no-restore-on-read", arguments->refuses_restores,
                    "Reading released data fails with ENOMEDIUM and starts no restore");
   command.add_flag("--noatime", arguments->keeps_access_times, "Reads on this mount update no atime");

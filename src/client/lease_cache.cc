@@ -1,5 +1,7 @@
 #include "client/lease_cache.h"
 
+#include <sys/stat.h>
+
 #include <algorithm>
 
 #include "common/lease_terms.h"
@@ -45,8 +47,8 @@ std::shared_ptr<const LayoutWindow> LayoutWindow::FromResponse(const pb::GetInod
 }
 
 LeaseCache::LeaseCache(const ClientOptions& options, Duration lease_duration)
-    : names_(options.cache_capacity, std::max(kPathLeaseFactor * lease_duration, lease_duration + kHintRetention)),
-      inodes_(options.cache_capacity, kPathLeaseFactor * lease_duration),
+    : names_(options.cache_capacity, std::max(kExtendedLeaseFactor * lease_duration, lease_duration + kHintRetention)),
+      inodes_(options.cache_capacity, kExtendedLeaseFactor * lease_duration),
       layouts_(std::min(options.cache_capacity, kMaxCachedLayouts), lease_duration),
       subscriptions_(options, lease_duration),
       shared_directories_(kMaxSharedDirectoryCount, kSharedDirectoryRetention) {}
@@ -158,6 +160,21 @@ void LeaseCache::Store(const pb::GetInodeRequest& request, const pb::GetInodeRes
   const uint32_t bits = GetGrantedBits(response.grant(), request.fid());
   if (Inode* inode = StoreInode(response.attributes(), bits, expiry)) inode->symlink_target = response.symlink_target();
   if ((bits & pb::LEASE_LAYOUT) != 0 && response.has_layout()) StoreLayout(response, expiry);
+  StorePath(request, response, expiry);
+}
+
+void LeaseCache::StorePath(const pb::GetInodeRequest& request, const pb::GetInodeResponse& response, TimePoint expiry) {
+  Fid parent = request.fid();
+  for (int index = 0; index < std::min(response.path_directories_size(), request.path_names_size()); ++index) {
+    const pb::Attributes& directory = response.path_directories(index);
+    pb::DirectoryEntry entry;
+    entry.set_name(request.path_names(index));
+    entry.set_fid(directory.fid());
+    entry.set_type(S_IFDIR);
+    if ((GetGrantedBits(response.grant(), parent) & pb::LEASE_LOOKUP) != 0) StoreName(parent, entry, expiry);
+    StoreInode(directory, GetGrantedBits(response.grant(), directory.fid()), expiry);
+    parent = directory.fid();
+  }
 }
 
 void LeaseCache::Store(const pb::ReadDirectoryRequest& request, const pb::ReadDirectoryResponse& response,
@@ -187,7 +204,8 @@ LeaseCache::Inode* LeaseCache::StoreInode(const pb::Attributes& attributes, uint
   if ((bits & pb::LEASE_ATTR) != 0) {
     inode.attributes = attributes;
     inode.attributes_expiry = std::max(inode.attributes_expiry, expiry);
-  } else if (inode.attributes_expiry > GetNow()) {
+  } else if (inode.attributes_expiry > GetNow() || (S_ISDIR(inode.attributes.mode()) && attributes.link_count() == 0)) {
+    // LookupResponse.parent_permissions lacks the other fields, and older values are better than none.
     CopyPermissions(attributes, inode.attributes);
   } else {
     inode.attributes = attributes;

@@ -101,6 +101,7 @@ class LeaseCache {
 
   Inode* StoreInode(const pb::Attributes& attributes, uint32_t bits, TimePoint expiry);
   Name& StoreName(Fid parent, const pb::DirectoryEntry& entry, TimePoint expiry);
+  void StorePath(const pb::GetInodeRequest& request, const pb::GetInodeResponse& response, TimePoint expiry);
   void StoreLayout(const pb::GetInodeResponse& response, TimePoint expiry);
 
   ExpiringMap<std::string, Name> names_;

@@ -35,8 +35,8 @@ class NamespaceReader {
   Task<Result<DirectoryPage>> ReadDirectory(const Caller& caller, Fid fid, std::string_view after_name,
                                             Client::Listing listing, uint32_t limit, TimePoint deadline);
 
-  // With `is_for_everyone`, the result is in the past unless every user may search `parent`.
-  TimePoint GetNameExpiry(Fid parent, std::string_view name, Fid fid, bool is_for_everyone = true);
+  // With `is_for_observer`, the result is InodeInfo::name_expiry.
+  TimePoint GetNameExpiry(Fid parent, std::string_view name, Fid fid, bool is_for_observer = true);
 
   bool IsWalkingQuietDirectory(const Caller& caller, Fid fid) {
     return scans_.IsWalkingQuietDirectory(caller.thread_id, fid);
@@ -59,6 +59,7 @@ class NamespaceReader {
   // `request` has the options.
   Task<Result<pb::LookupResponse>> SendLookup(const Caller& caller, Fid parent, std::string_view name,
                                               pb::LookupRequest& request, TimePoint deadline);
+  Task<Result<InodeInfo>> FetchTraversedDirectory(Fid fid, TimePoint deadline);
   Task<Status> FetchMissingAttributes(DirectoryPage& page, TimePoint deadline);
   void PrefetchRemoteSubdirectories(Fid parent, const DirectoryPage& page);
   Task<> PrefetchInode(Fid fid);

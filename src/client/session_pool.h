@@ -14,6 +14,7 @@ class SessionPool {
   // Requests for a FID whose shard does not exist fail with STALE.
   Session& GetSession(Fid fid) { return GetShardSession(GetShard(fid)); }
   ShardRouter& GetRouter() const { return context_.router; }
+  const ClientOptions& GetOptions() const { return context_.options; }
   LeaseCache& GetCache(Fid fid) { return GetSession(fid).GetCache(); }
 
   // Loads the caller's groups unless cached permissions show that it has `access_bits` on `fid` without them.

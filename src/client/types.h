@@ -67,6 +67,8 @@ struct ClientOptions {
   // Reads update the atime by the rule of `relatime`. Off, because a tool's reads are no use of a file; a mount sets
   // it.
   bool updates_access_times = false;
+  // The observer checks a directory's search permission before each use of a name in it.
+  bool observer_checks_search_permission = false;
   CacheObserver* observer = nullptr;  // Must outlive the client.
   ChunkClient* chunks = nullptr;      // Replaces the default one. Must outlive the client.
 };
@@ -80,7 +82,7 @@ inline constexpr Duration kLeaseMargin = 100ms;
 struct InodeInfo {
   pb::Attributes attributes;
   TimePoint attributes_expiry;
-  TimePoint name_expiry;  // Set by lookups, and only if every user may search the parent.
+  TimePoint name_expiry;  // Set by lookups, if every user may search the parent or the observer checks that.
 };
 
 struct DirectoryPage {

@@ -28,5 +28,7 @@ inline constexpr Duration kBriefLeaseDuration = std::chrono::milliseconds(20);
 // The leases on a path that a client keeps using last this many lease durations. They rarely have to be revoked, and
 // the session lease bounds the wait if they are.
 inline constexpr int kPathLeaseFactor = 4;
+// The same while the shard has few leases.
+inline constexpr int kExtendedLeaseFactor = 20;
 
 }  // namespace firn

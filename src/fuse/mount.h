@@ -22,6 +22,8 @@ struct MountOptions {
   bool cache_file_names = false;
 
   // Optional. It must outlive RunMount.
+  // False gives any kernel the request counts of Linux 6.18; see DirectoryTimes.
+  bool invalidates_only_times = true;
   RequestObserver* request_observer = nullptr;
 
   // Optional. Runs on the mount's event loop. The arguments outlive the handler.

@@ -14,7 +14,7 @@ MountServer::MountServer(MountOptions& options, Network& network, fuse_session* 
       dispatcher_(dispatcher),
       notifier_(session),
       lock_prober_(session, notifier_, nodes_, absolute(options.mount_point)),
-      kernel_cache_(notifier_, nodes_, options.cache_file_names),
+      kernel_cache_(notifier_, nodes_, options.cache_file_names, options.config.root_squash),
       page_cache_(notifier_, options.mount_point, device),
       client_(network, options.config, AddObserver(options.client)) {
   dispatcher_.inode_locks = &inode_locks_;
@@ -47,6 +47,7 @@ Task<Status> MountServer::Run() {
 
 ClientOptions MountServer::AddObserver(ClientOptions options) {
   options.observer = &observer_;
+  options.observer_checks_search_permission = !options_.config.root_squash;
   options.idle_session_timeout = Duration::max();  // OwnerTracker needs a session while the kernel has an inode.
   return options;
 }
@@ -61,11 +62,17 @@ Task<bool> MountServer::CheckName(Fid parent, std::string name, Fid fid) {
 Task<> MountServer::FinishStartup() {
   startup_status_ = co_await lock_prober_.CheckKernel();
   if (!startup_status_.ok()) co_return stop_requested_.Set(true);
+  if (options_.invalidates_only_times && co_await expiry_probe_.KeepsOnlyPermissions()) {
+    kernel_cache_.GetDirectoryTimes().EnableInvalidation();
+  } else {
+    spdlog::info("each path through a changing directory will cost two more requests; see docs/architecture.md");
+  }
   if (options_.on_ready) options_.on_ready();
 }
 
 void MountServer::ServeRequest(const fuse_buf& buffer) {
-  if (!lock_prober_.ServeRequest(*static_cast<const fuse_in_header*>(buffer.mem))) RouteRequest(session_, buffer);
+  const auto& header = *static_cast<const fuse_in_header*>(buffer.mem);
+  if (!lock_prober_.ServeRequest(header) && !expiry_probe_.ServeRequest(header)) RouteRequest(session_, buffer);
 }
 
 void MountServer::RecordDisconnection() {

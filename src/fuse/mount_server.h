@@ -1,6 +1,7 @@
 #pragma once
 
 #include "fuse/dispatcher.h"
+#include "fuse/kernel/expiry_probe.h"
 #include "fuse/kernel/lock_prober.h"
 #include "fuse/mount.h"
 #include "runtime/proc_files.h"
@@ -70,6 +71,7 @@ class MountServer {
   KernelNotifier notifier_;
   NodeTable nodes_;
   LockProber lock_prober_;
+  ExpiryProbe expiry_probe_{session_, notifier_, absolute(options_.mount_point)};
   LockQueueMonitor lock_queues_{std::bind_front(&LockProber::ProbeLock, &lock_prober_),
                                 [](pid_t thread) { return ParseSystemCall(ReadProcFile(thread, "syscall")); }};
   KernelCache kernel_cache_;

@@ -9,6 +9,7 @@
 #include "metrics/request_metrics.h"
 #include "metrics/status_metrics.h"
 #include "runtime/heap_size.h"
+#include "runtime/proc_files.h"
 #include "runtime/server_host.h"
 
 namespace firn {
@@ -70,6 +71,10 @@ class FuseMetrics final : public prometheus::Collectable {
     for (const auto& [opcode, count] : get_counts_()) {
       family.Add({{"opcode", opcode}}).Increment(static_cast<double>(count));
     }
+    auto& reads =
+        prometheus::BuildCounter().Name("firn_proc_reads_total").Help("Inspections of callers").Register(registry);
+    for (const auto& [file, count] : GetProcReadCounts())
+      reads.Add({{"file", file}}).Increment(static_cast<double>(count));
     return registry.Collect();
   }
 

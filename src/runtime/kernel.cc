@@ -15,6 +15,8 @@
 #include <absl/strings/numbers.h>
 #include <fmt/core.h>
 
+#include "runtime/local_file.h"
+
 namespace firn {
 namespace {
 
@@ -44,10 +46,16 @@ ssize_t Kernel::WriteMessage(int device, std::span<const iovec> parts) {
   return syscall(SYS_writev, device, parts.data(), parts.size());
 }
 
+int Kernel::OpenThreadFile(pid_t thread, std::string_view name) {
+  return open(fmt::format("/proc/{0}/task/{0}/{1}", thread, name).c_str(), O_RDONLY | O_CLOEXEC);
+}
+
 std::string Kernel::ReadThreadFile(pid_t thread, std::string_view name) {
-  std::ifstream file(fmt::format("/proc/{0}/task/{0}/{1}", thread, name));
+  const UniqueDescriptor file(OpenThreadFile(thread, name));
   std::string text;
-  std::getline(file, text, '\0');
+  std::array<char, 4096> buffer;
+  for (ssize_t size = 0; (size = TEMP_FAILURE_RETRY(read(file.Get(), buffer.data(), buffer.size()))) > 0;)
+    text.append(buffer.data(), size);
   return text;
 }
 

@@ -29,6 +29,8 @@ class Kernel {
 
   // The file `name` in the thread's directory of /proc.
   virtual std::string ReadThreadFile(pid_t thread, std::string_view name);
+  // A descriptor of that file, or -1.
+  virtual int OpenThreadFile(pid_t thread, std::string_view name);
   // The string at `address`, up to PATH_MAX bytes.
   virtual std::string ReadThreadString(pid_t thread, uintptr_t address);
   virtual std::vector<pid_t> ListThreads(pid_t process);

@@ -46,13 +46,15 @@ MountTable ParseMountInfo(std::istream& text) {
     const auto separator = std::find(fields.begin() + kFirstOptionalField, fields.end(), "-");
     if (fields.end() - separator <= kSuperblockOptions) continue;
     const std::pair<std::string, std::string> device = absl::StrSplit(fields[kDevice], ':');
-    table[std::stoull(fields[kId])] = {
+    MountInfo& mount = table[std::stoull(fields[kId])] = {
         .parent_id = std::stoull(fields[kParentId]),
         .device = makedev(std::stoul(device.first), std::stoul(device.second)),
         .root = UnescapePath(fields[kRoot]),
         .mount_point = UnescapePath(fields[kMountPoint]),
         .type = separator[kType],
         .is_read_only = fields[kOptions].starts_with("ro") || separator[kSuperblockOptions].starts_with("ro")};
+    if (mount.IsFirn())
+      mount.root = ReplacePathPrefix(mount.root, std::filesystem::path("/") / kInnerRootName, "/").value_or(mount.root);
   }
   return table;
 }

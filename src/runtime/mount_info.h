@@ -12,6 +12,9 @@
 // The mounts of one mount namespace, from the text of /proc/PID/mountinfo; see proc(5).
 namespace firn {
 
+// The kernel may know the root of a Firn file system as a directory with this name; see fuse/inner_root.h.
+inline constexpr char kInnerRootName[] = ".firn-root";
+
 struct MountInfo {
   bool IsFirn() const { return type == "fuse.firn"; }
 

@@ -3,6 +3,9 @@
 #include <linux/capability.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <array>
+#include <atomic>
 #include <charconv>
 #include <fstream>
 #include <vector>
@@ -12,6 +15,7 @@
 #include <fmt/core.h>
 
 #include "runtime/kernel.h"
+#include "runtime/local_file.h"
 
 namespace firn {
 namespace {
@@ -23,9 +27,40 @@ constexpr size_t kSystemTimeIndex = 12;
 constexpr size_t kThreadCountIndex = 17;
 constexpr size_t kStartTimeIndex = 19;
 
+constexpr std::array<std::string_view, 4> kCountedNames = {"syscall", "stack", "status", "other"};
+std::array<std::atomic<uint64_t>, kCountedNames.size()> read_counts;
+
+void CountRead(std::string_view name) {
+  const auto index = std::ranges::find(kCountedNames.begin(), kCountedNames.end() - 1, name) - kCountedNames.begin();
+  read_counts[index].fetch_add(1, std::memory_order_relaxed);
+}
+
 }  // namespace
 
-std::string ReadProcFile(pid_t thread, std::string_view name) { return GetKernel().ReadThreadFile(thread, name); }
+std::string ReadProcFile(pid_t thread, std::string_view name) {
+  CountRead(name);
+  return GetKernel().ReadThreadFile(thread, name);
+}
+
+std::string ReadProcFile(pid_t thread, std::string_view name, UniqueDescriptor& file) {
+  std::array<char, 4096> buffer;
+  const auto read_text = [&] { return file.IsOpen() ? pread(file.Get(), buffer.data(), buffer.size(), 0) : -1; };
+  ssize_t size = read_text();
+  if (size < 0) {
+    file = UniqueDescriptor(GetKernel().OpenThreadFile(thread, name));
+    size = read_text();
+  }
+  if (size < 0) return ReadProcFile(thread, name);
+  CountRead(name);
+  return {buffer.data(), static_cast<size_t>(size)};
+}
+
+std::map<std::string, uint64_t> GetProcReadCounts() {
+  std::map<std::string, uint64_t> counts;
+  for (size_t index = 0; index < kCountedNames.size(); ++index)
+    counts.emplace(kCountedNames[index], read_counts[index]);
+  return counts;
+}
 
 std::optional<TaskStat> ParseTaskStat(std::string_view text) {
   // The command name is in parentheses, and may itself contain spaces and parentheses.

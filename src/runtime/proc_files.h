@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -8,8 +9,14 @@
 // Reads and parses the files in /proc/PID; see proc(5).
 namespace firn {
 
+class UniqueDescriptor;
+
 // Empty if the thread is gone, or is in a PID namespace that this process cannot see.
 std::string ReadProcFile(pid_t thread, std::string_view name);
+// The same for a file of under 4 KiB that is read often. `file` keeps it open, and may be that of an exited thread.
+std::string ReadProcFile(pid_t thread, std::string_view name, UniqueDescriptor& file);
+// The calls of ReadProcFile in this process, by the file's name.
+std::map<std::string, uint64_t> GetProcReadCounts();
 
 // The times are in clock ticks.
 struct TaskStat {

@@ -127,8 +127,23 @@ MOUNT_BUGS = {
     "refilled_pages_stay": ("fuse/kernel/write_tracker.cc", "|| begin >= end ||", "|| true ||"),
     "attributes_not_invalidated": (
         "fuse/kernel/kernel_cache.cc",
-        "if ((lease.bits() & (pb::LEASE_ATTR | pb::LEASE_PERM)) != 0) {",
-        "if (false) {",
+        "invalidations.Spawn(InvalidateAttributes(lease.fid(), /*includes_ended_grant=*/kernel_call_id == 0));",
+        "",
+    ),
+    "directory_times_kept": (
+        "fuse/kernel/directory_times.cc",
+        "co_return error_number == 0;",
+        "co_return true;",
+    ),
+    "directory_reply_not_awaited": (
+        "fuse/kernel/kernel_cache.cc",
+        "std::ranges::all_of(grant.recipients, &Recipient::HasNextRequest)",
+        "true",
+    ),
+    "status_taken_for_check": (
+        "fuse/callers/check_detector.cc",
+        "call.IsUnknown() || call.LocksParent()",
+        "true",
     ),
     "lock_queue_not_drained": (
         "fuse/kernel/lock_queue_monitor.cc",

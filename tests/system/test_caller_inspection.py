@@ -32,6 +32,7 @@ SLOW_CALL_SECONDS = 0.05
 # A mount that has answered revocations late gets no leases for 3.2 s, and a granted lease lasts 3 s.
 RECOVERY_SECONDS = 5
 GROUP_SHARING_SECONDS = 30
+OPEN_FILE_SECONDS = 10
 MIN_CHECKED_CALL_COUNT = 10 * THREAD_COUNT
 MAX_ROUND_COUNT = 4
 SHARD_SHIFT = 48
@@ -86,7 +87,7 @@ def is_near_slow_call(timestamp, slow_intervals):
 
 @pytest.mark.parametrize("idle_seconds", [0.6, 1.5])
 def test_ordinary_calls_of_a_group_member_read_only_the_groups(shared_cluster, directory, tmp_path, idle_seconds):
-    """The kernel caches no name in a directory of mode 0750, so each call looks up its whole path."""
+    """A check of a changing directory reads two files that stay open; test_path_costs.py counts those reads."""
     job = directory / "project/user/job"
     for path in (job.parent.parent, job.parent, job, job / "left", job / "right"):
         create_directory_on_parent_shard(path) if path.parent == job else path.mkdir()
@@ -108,7 +109,8 @@ def test_ordinary_calls_of_a_group_member_read_only_the_groups(shared_cluster, d
             for line in opens
             if "/status" not in line and not is_near_slow_call(float(line.split()[1]), slow_intervals)
         ]
-        assert len(inspections) <= THREAD_COUNT, inspections[:20]
+        check_open_count = 2 * THREAD_COUNT * (1 + duration // OPEN_FILE_SECONDS)
+        assert len(inspections) <= THREAD_COUNT + check_open_count, inspections[:20]
         if sum(not is_near_slow_call(start, slow_intervals) for start, _ in intervals) >= MIN_CHECKED_CALL_COUNT:
             return
     pytest.skip(f"no round had {MIN_CHECKED_CALL_COUNT} calls without a slow one before them")

@@ -65,19 +65,20 @@ Task<> InodeCollector::CollectInodes() {
 
 Task<> InodeCollector::SweepInodes() {
   std::vector<Node> directories;
-  std::vector<Node> cached_files;
+  std::vector<Node> files;
   for (const Node node : refresher_.ListNodes()) {
     if (node == kRootFid || page_cache_.files.IsOpen(node)) continue;
-    (nodes_.Contains(node) ? directories : cached_files).push_back(node);
+    (nodes_.Contains(node) ? directories : files).push_back(node);
   }
   // A directory's dentry stays anyway while it has children.
   const bool can_prune = co_await kernel_cache_.PruneInodes({});
-  for (size_t index = 0; can_prune && index < cached_files.size(); index += kBatchSize) {
-    std::vector<Node> removed;
-    for (const Node node : std::span(cached_files).subspan(index, std::min(kBatchSize, cached_files.size() - index))) {
-      if (co_await IsRemoved(node)) removed.push_back(node);
+  for (size_t index = 0; can_prune && index < files.size(); index += kBatchSize) {
+    std::vector<Node> pruned;
+    for (const Node node : std::span(files).subspan(index, std::min(kBatchSize, files.size() - index))) {
+      // Only cached pages are worth a request.
+      if (page_cache_.files.FindFile(node) == nullptr || co_await IsRemoved(node)) pruned.push_back(node);
     }
-    co_await kernel_cache_.PruneInodes(std::move(removed));
+    co_await kernel_cache_.PruneInodes(std::move(pruned));
   }
   co_await DropRemovedDirectories(std::move(directories));
   next_sweep_count_ = 2 * refresher_.GetNodeCount() + kMinSweepCount;
@@ -85,6 +86,7 @@ Task<> InodeCollector::SweepInodes() {
 
 Task<bool> InodeCollector::IsRemoved(Node node) {
   if (!refresher_.IsInKernel(node) || !nodes_.IsKnown(node)) co_return false;
+  if (nodes_.Contains(node) && client_.FindLeasedPermissions(nodes_.GetFid(node)) != nullptr) co_return false;
   co_return (co_await client_.CheckInodeExists(nodes_.GetFid(node))).code() == pb::STALE;
 }
 

@@ -23,6 +23,9 @@ Task<> LookupHandler::Lookup(fuse_req_t handle, EntryKey key) {
   co_await request.HoldLookupLocks(LockMode::kLookup);
   if (follower_.IsOwnThread(request)) co_return co_await LookupOwnDirectory(request, std::move(key));
   co_await request.ContinuePathWalk(key.second);
+  kernel_cache_.GetDirectoryTimes().RecordLookup(key);
+  if (prefetcher_.MayMissDirectory(parent, key.second))
+    co_await prefetcher_.PrefetchDirectories(request, parent, key.second);
 
   // The retry of a removal ends the kernel's caching of its names; see RemovalHandlers.
   const bool is_retried_name = call.FindRetry(key.second) != nullptr;

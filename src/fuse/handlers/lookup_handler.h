@@ -1,6 +1,7 @@
 #pragma once
 
 #include "fuse/handlers/inode_replier.h"
+#include "fuse/handlers/path_prefetcher.h"
 #include "fuse/kernel/lookup_guard.h"
 #include "fuse/kernel/submounts.h"
 
@@ -11,7 +12,7 @@ class LookupHandler {
  public:
   LookupHandler(Client& client, NodeTable& nodes, KernelCache& kernel_cache, DirectoryFollower& follower,
                 const PermissionRefresher& refresher, const InodeCollector& collector, LookupGuard& guard,
-                InodeReplier& replier)
+                PathPrefetcher& prefetcher, InodeReplier& replier)
       : client_(client),
         nodes_(nodes),
         kernel_cache_(kernel_cache),
@@ -19,6 +20,7 @@ class LookupHandler {
         refresher_(refresher),
         collector_(collector),
         guard_(guard),
+        prefetcher_(prefetcher),
         replier_(replier) {}
 
   Task<> Lookup(fuse_req_t handle, EntryKey key);
@@ -50,6 +52,7 @@ class LookupHandler {
   const PermissionRefresher& refresher_;
   const InodeCollector& collector_;
   LookupGuard& guard_;
+  PathPrefetcher& prefetcher_;
   InodeReplier& replier_;
   Submounts submounts_;
   ExpiringMap<Fid, std::string> symlink_targets_{kMaxSymlinkTargetCount, kRequestTimeout};

@@ -18,41 +18,74 @@ bool IsDeniedAfterSquash(const Caller& caller, const PermissionCheck& check, con
   return access_bits && !caller.HasAccess(attributes, *access_bits);
 }
 
-// During truncate(2) the kernel gives stat(2) its own size, which the reply to the check must therefore update.
-bool NeedsOnlyPermissions(const PermissionCheck& check, bool is_file) {
-  return check.IsCheck() && !(is_file && check.call.number == SYS_truncate);
+// Gives the next call of the client only what the earlier ones have left until `deadline`.
+void KeepDeadline(Request& request, TimePoint deadline) {
+  request.SetDeadline(GetNow() < deadline ? deadline : std::max(deadline, request.GetCaller().cold_start_deadline));
 }
 
 }  // namespace
 
-// A read of a directory's times waits for pending changes of its names, and one of a file's size recalls another
-// mount's write buffer. The shard leases neither in these cases, and only then is the caller worth inspecting.
+// A read of a file's size recalls another mount's write buffer. The shard does not lease the size in that case, and
+// only then is the caller worth inspecting.
 Task<Result<InodeInfo>> NamespaceHandlers::ReadAttributesOrReply(Request& request, Node node) {
   const Fid fid = nodes_.GetFid(node);
+  if (node == kRootFid || nodes_.FindLocation(node) != nullptr)
+    co_return co_await ReadDirectoryAttributes(request, node);
   if (!client_.HasLeasedAttributes(fid)) {
     const TimePoint deadline = GetNow() + request.GetCaller().timeout;
     Result<pb::Attributes> permissions = co_await client_.FetchPermissions(request.GetCaller(), fid);
     FIRN_CO_RETURN_IF_ERROR(permissions);
     InodeInfo inode{.attributes = std::move(*permissions)};
-    const bool is_leased_directory = S_ISDIR(inode.attributes.mode()) && HasLeasedLocation(node);
-    const bool is_file = S_ISREG(inode.attributes.mode()) && node == fid;
-    if ((is_leased_directory || is_file) && !client_.HasLeasedAttributes(fid) &&
-        NeedsOnlyPermissions(co_await ReadPermissionCheck(request.GetThread()), is_file)) {
-      if (is_leased_directory && HasLeasedLocation(node)) co_return inode;
-      if (is_file &&
+    if (S_ISREG(inode.attributes.mode()) && node == fid && !client_.HasLeasedAttributes(fid)) {
+      const PermissionCheck check = co_await ReadPermissionCheck(request.GetThread());
+      // During truncate(2) the kernel gives stat(2) its own size, which the reply to the check must therefore update.
+      if (check.IsCheck() && check.call.number != SYS_truncate &&
           (co_await HandlePermissionCheck(request, node, inode) || replier_.ConfirmPermissions(request, inode))) {
         co_return inode;
       }
     }
-    request.SetDeadline(GetNow() < deadline ? deadline : std::max(deadline, request.GetCaller().cold_start_deadline));
+    KeepDeadline(request, deadline);
   }
   co_return co_await client_.GetAttributes(request.GetCaller(), fid);
 }
 
-bool NamespaceHandlers::HasLeasedLocation(Node node) const {
+// A read of the times needs a request, which waits for pending changes of the directory's names. A permission check
+// gets older times instead, and no timeout.
+Task<Result<InodeInfo>> NamespaceHandlers::ReadDirectoryAttributes(Request& request, Node node) {
+  const Fid fid = nodes_.GetFid(node);
+  if (!replier_.IsOwnThread(request) && prefetcher_.MayMissPermissions(fid))
+    co_await prefetcher_.PrefetchDirectories(request, fid, /*name=*/{});
+  if (!client_.HasLeasedAttributes(fid)) {
+    const TimePoint deadline = GetNow() + request.GetCaller().timeout;
+    // A relative path does not renew this lease.
+    if (const EntryKey* location = nodes_.FindLocation(node);
+        location != nullptr && nodes_.IsKnown(location->first) && GetLocationExpiry(node) <= GetNow()) {
+      kernel_cache_.StartNameRenewal(*location, fid);
+    }
+    const pb::Attributes* leased = client_.FindLeasedPermissions(fid);
+    Result<pb::Attributes> permissions = leased != nullptr ? *leased : pb::Attributes();
+    if (leased == nullptr || kernel_cache_.GetDirectoryTimes().ShouldRequestLease(node)) {
+      permissions = co_await client_.FetchPermissions(request.GetCaller(), fid);
+      FIRN_CO_RETURN_IF_ERROR(permissions);
+    }
+    if (!client_.HasLeasedAttributes(fid) && GetLocationExpiry(node) > GetNow() &&
+        co_await check_detector_.IsPermissionCheck(request.GetThread()) && GetLocationExpiry(node) > GetNow()) {
+      // Older attributes can have another parent, and those from a lookup in the directory have no link count.
+      if (node != kRootFid) permissions->set_parent(nodes_.GetFid(nodes_.FindLocation(node)->first));
+      permissions->set_link_count(std::max<uint32_t>(permissions->link_count(), 1));
+      co_return InodeInfo{.attributes = std::move(*permissions)};
+    }
+    KeepDeadline(request, deadline);
+  }
+  Result<InodeInfo> inode = co_await client_.GetAttributes(request.GetCaller(), fid);
+  if (inode.ok() && (node == kRootFid || nodes_.FindKey(node))) inode->name_expiry = GetLocationExpiry(node);
+  co_return inode;
+}
+
+TimePoint NamespaceHandlers::GetLocationExpiry(Node node) const {
   const EntryKey* location = nodes_.FindLocation(node);
-  if (location == nullptr || !nodes_.IsKnown(location->first)) return node == kRootFid;
-  return client_.GetNameExpiry(nodes_.GetFid(location->first), location->second, nodes_.GetFid(node)) > GetNow();
+  if (location == nullptr || !nodes_.IsKnown(location->first)) return node == kRootFid ? kNoDeadline : TimePoint();
+  return client_.GetNameExpiry(nodes_.GetFid(location->first), location->second, nodes_.GetFid(node));
 }
 
 Task<bool> NamespaceHandlers::HandlePermissionCheck(Request& request, Node node, InodeInfo& inode) {

@@ -8,9 +8,12 @@
 
 namespace firn {
 
+// MountInnerRoot changes it, before the first ordinary request.
+inline fuse_ino_t root_node_id = FUSE_ROOT_ID;
+
 // The kernel's id of a Node is the same number, except for the root.
 constexpr Fid ToNode(fuse_ino_t id) { return id == FUSE_ROOT_ID ? kRootFid : id; }
-constexpr fuse_ino_t ToNodeId(Fid node) { return node == kRootFid ? FUSE_ROOT_ID : node; }
+inline fuse_ino_t ToNodeId(Fid node) { return node == kRootFid ? root_node_id : node; }
 
 // Older versions of libfuse do not pass on PARALLEL_DIROPS, so the kernel serializes the lookups in a directory.
 inline constexpr bool kHasParallelLookups = FUSE_VERSION >= FUSE_MAKE_VERSION(3, 17);

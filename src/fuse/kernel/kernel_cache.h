@@ -13,6 +13,7 @@
 #include "client/client.h"
 #include "client/expiring_map.h"
 #include "fuse/kernel/call_record.h"
+#include "fuse/kernel/directory_times.h"
 #include "fuse/kernel/kernel_notifier.h"
 #include "fuse/kernel/node_table.h"
 #include "fuse/kernel/submounts.h"
@@ -34,7 +35,7 @@ class KernelCache final : public CacheObserver {
 
     void AddName(const EntryKey& key);
     // For a change to the permissions of `fid`. The shard keeps the mount's lease on them, so the dentries in that
-    // directory stay valid unless `may_deny_search`.
+    // directory stay valid, except with root squash and `may_deny_search`.
     void AddPermissions(Fid fid, bool may_deny_search);
 
     bool HasCachedEntries() const { return !cached_keys_.empty(); }
@@ -64,22 +65,32 @@ class KernelCache final : public CacheObserver {
     const std::list<Callback>::iterator position_;
   };
 
-  KernelCache(KernelNotifier& notifier, const NodeTable& nodes, bool cache_file_names)
-      : notifier_(notifier), nodes_(nodes), cache_file_names_(cache_file_names) {}
+  // The kernel checks the search permission before it uses a dentry. With `root_squash` that check is too weak, so the
+  // dentries in a directory end with any change of its permissions.
+  KernelCache(KernelNotifier& notifier, const NodeTable& nodes, bool cache_file_names, bool root_squash)
+      : notifier_(notifier), nodes_(nodes), cache_file_names_(cache_file_names), root_squash_(root_squash) {}
+
+  DirectoryTimes& GetDirectoryTimes() { return directory_times_; }
 
   // `checker` renews the leases on a name, and returns false if it no longer has `fid`.
   using NameChecker = Function<Task<bool>(Fid parent, std::string name, Fid fid)>;
   void SetNameChecker(NameChecker checker) { name_checker_ = std::move(checker); }
+  // Runs that checker in the background, unless it is running for `fid`.
+  void StartNameRenewal(const EntryKey& key, Fid fid);
   // Ends all tasks, which may be using that checker.
   void CancelTasks() { tasks_.CancelAll(); }
 
   // Each returns the timeout in seconds for a reply, which must be sent without suspending.
-  double GrantAttributes(const InodeInfo& inode);
+  // For a directory, InodeInfo::name_expiry is that of the name of its dentry.
+  double GrantAttributes(const CallRecord& call, const InodeInfo& inode);
   // The name of a file gets a brief timeout if `is_listed`, and otherwise none, unless `cache_file_names` is set.
   double GrantEntry(const CallRecord& call, const EntryKey& key, const InodeInfo& inode, bool is_listed);
 
   // Precedes a reply with an ACL or its absence. The kernel keeps that without a timeout, until an invalidation.
   void GrantAcl(Node node, TimePoint lease_expiry);
+
+  // The kernel has forgotten all lookups of `fid`, so no reply with its attributes is on its way.
+  void RecordEviction(Fid fid) { attributes_.erase(fid); }
 
   // Ends the caching of the names that lead to the directory `fid`.
   Task<> InvalidateNamesOf(Fid fid);
@@ -91,6 +102,8 @@ class KernelCache final : public CacheObserver {
   // grant.
   const EntryKey* FindGrantedName(Fid fid) { return granted_names_.Find(fid); }
   void EraseGrantedName(Fid fid) { granted_names_.Erase(fid); }
+  // This mount has renamed `source`, with its directory locked, so no running call has taken that name from the cache.
+  void RecordRename(const EntryKey& source, Fid fid);
 
   struct RevokedEntry {
     EntryKey key;
@@ -117,6 +130,7 @@ class KernelCache final : public CacheObserver {
   static constexpr Duration kMaxCallDuration = 30s;
   static constexpr size_t kMaxGrantedNameCount = 16384;
   static constexpr size_t kMaxRevokedEntryCount = 1024;
+  static constexpr size_t kMaxRecipientCount = 32;
 
   struct Grant {
     TimePoint reply_time;
@@ -127,23 +141,33 @@ class KernelCache final : public CacheObserver {
     TimePoint GetSettleTime() const { return reply_time + kLeaseMargin; }
     TimePoint GetEndTime() const { return expiry + kLeaseMargin; }
   };
+  // A thread processes a reply before it makes another request.
+  struct Recipient {
+    std::shared_ptr<const CallRecord> call;
+    uint64_t request_count = 0;
+
+    bool HasNextRequest() const { return call->GetRequestCount() != request_count; }
+  };
+  struct AttributeGrant : Grant {
+    // Of the replies for a directory that the kernel may not have processed.
+    absl::InlinedVector<Recipient, 1> recipients;
+    // Until then a revocation of LEASE_ATTR must invalidate the permissions too, because `recipients` is incomplete, or
+    // because no lease on the directory's name would report a move.
+    TimePoint full_invalidation_end;
+    bool is_directory = false;
+  };
   // A reply that grants names.
-  struct Reply {
+  struct Reply : Recipient {
     struct Name {
       EntryKey key;
       Fid fid = 0;
       Duration timeout;
     };
 
-    std::shared_ptr<const CallRecord> call;
-    uint64_t request_count = 0;
     TimePoint time;
     std::vector<Name> names;
     Future<bool> is_awaited;
     Future<bool> is_processed;
-
-    // A thread processes a reply before it makes another request.
-    bool HasNextRequest() const { return call->GetRequestCount() != request_count; }
   };
   struct Entry : Grant {
     Fid fid = 0;
@@ -182,16 +206,21 @@ class KernelCache final : public CacheObserver {
   std::vector<EntryKey> FindEntries(Fid directory, std::string_view name) const;
 
   Task<> InvalidateAttributes(Fid fid, bool includes_ended_grant = false);
+  // Lets the kernel keep the permissions of a directory, if possible.
+  Task<> InvalidateTimes(Fid fid, bool includes_ended_grant);
   // Only a dentry whose name has changed is ever unhashed.
   Task<> InvalidateEntry(EntryKey key, bool has_name_changed = false);
   // For a dentry whose timeout a thread without CPU has yet to start. Returns whether the kernel can no longer find it.
   Task<bool> UnhashEntry(EntryKey key, Entry entry);
   Task<> InvalidateAclAt(Node node, TimePoint time);
+  Task<> RenewName(EntryKey key, Fid fid);
 
   KernelNotifier& notifier_;
   const NodeTable& nodes_;
   const bool cache_file_names_;
-  absl::flat_hash_map<Fid, Grant> attributes_;
+  const bool root_squash_;
+  DirectoryTimes directory_times_{notifier_};
+  absl::flat_hash_map<Fid, AttributeGrant> attributes_;
   absl::btree_map<EntryKey, Entry> entries_;
   absl::flat_hash_set<Node> nodes_with_acl_;
   absl::btree_multiset<EntryKey> suspended_names_;  // By FID, as for FindEntries.
@@ -201,6 +230,7 @@ class KernelCache final : public CacheObserver {
   std::deque<RevokedEntry> revoked_entries_;
   std::list<NameObserver::Callback> name_callbacks_;
   NameChecker name_checker_;
+  absl::flat_hash_set<Fid> renewed_directories_;
   std::weak_ptr<Reply> last_reply_;
   Submounts submounts_;
   TimePoint next_sweep_time_;

@@ -16,7 +16,7 @@ constexpr Duration kNameCheckInterval = kLeaseMargin / 2;
 std::shared_ptr<KernelCache::Reply> KernelCache::GetReply(const CallRecord& call) {
   std::shared_ptr<Reply> reply = last_reply_.lock();
   if (reply && reply->call.get() == &call && reply->request_count == call.GetRequestCount()) return reply;
-  last_reply_ = reply = std::make_shared<Reply>(call.shared_from_this(), call.GetRequestCount(), GetNow());
+  last_reply_ = reply = std::make_shared<Reply>(Recipient{call.shared_from_this(), call.GetRequestCount()}, GetNow());
   tasks_.Spawn(FollowReply(reply));
   return reply;
 }
@@ -58,6 +58,15 @@ Task<> KernelCache::CheckNames(const Reply& reply) {
     names = std::move(current_names);
     co_await Sleep(kNameCheckInterval);
   }
+}
+
+void KernelCache::StartNameRenewal(const EntryKey& key, Fid fid) {
+  if (name_checker_ && renewed_directories_.insert(fid).second) tasks_.Spawn(RenewName(key, fid));
+}
+
+Task<> KernelCache::RenewName(EntryKey key, Fid fid) {
+  co_await name_checker_(nodes_.GetFid(key.first), key.second, fid);
+  renewed_directories_.erase(fid);
 }
 
 Task<bool> KernelCache::WaitForReplies(Entry entry, TimePoint deadline) {

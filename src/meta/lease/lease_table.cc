@@ -62,6 +62,12 @@ uint32_t LeaseTable::Add(uint64_t session_id, const pb::Lease& lease, TimePoint 
   return bits;
 }
 
+bool LeaseTable::AdmitsExtendedTerm(uint64_t session_id) const {
+  const auto count = session_lease_counts_.find(session_id);
+  return lease_count_ < kMaxLeaseCount / 4 &&
+         (count == session_lease_counts_.end() || count->second < kMaxLeaseCountPerSession / 4);
+}
+
 bool LeaseTable::CountNewLease(uint64_t session_id) {
   if (lease_count_ >= kMaxLeaseCount) return false;
   size_t& session_lease_count = session_lease_counts_[session_id];

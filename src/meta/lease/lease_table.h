@@ -18,7 +18,8 @@ namespace firn::meta {
 enum class LeaseTerm : uint8_t {
   kBrief,  // For the rest of one system call.
   kNormal,
-  kLong,  // See kPathLeaseFactor.
+  kLong,      // See kPathLeaseFactor.
+  kExtended,  // See kExtendedLeaseFactor.
 };
 
 // Which session holds which lease, and until when. Bounded: a lease lapses without a message, and none is added at a
@@ -31,6 +32,9 @@ class LeaseTable {
   // Returns the bits that were granted. For each `term`, `expiry` never decreases from one call to the next.
   uint32_t Add(uint64_t session_id, const pb::Lease& lease, TimePoint now, TimePoint expiry,
                LeaseTerm term = LeaseTerm::kNormal);
+
+  // Whether leases of kExtended cannot crowd out others.
+  bool AdmitsExtendedTerm(uint64_t session_id) const;
 
   // Takes the bits of `changed` from all holders. `visitor` gets what each one holds of them, and returns the bits that
   // this holder keeps. `writer_session_id` is the session that has made the change.
@@ -89,7 +93,7 @@ class LeaseTable {
 
   std::list<Subject>& GetSubjects(LeaseTerm term) { return subjects_[static_cast<size_t>(term)]; }
 
-  std::array<std::list<Subject>, 3> subjects_;  // By term, in order of last_expiry.
+  std::array<std::list<Subject>, 4> subjects_;  // By term, in order of last_expiry.
   absl::flat_hash_map<Key, SubjectPosition> index_;
   size_t lease_count_ = 0;
   size_t ended_holder_count_ = 0;  // Of removed sessions: still in subjects_, but in no other count.

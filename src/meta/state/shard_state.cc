@@ -71,7 +71,9 @@ uint32_t GetChangedBits(const pb::Inode& before, const pb::Inode& after) {
   };
   // Two changes of a directory can set the same times. The second must still wait for the first's revocations of them.
   uint32_t bits = S_ISDIR(after.attributes().mode()) ? pb::LEASE_ATTR : pb::LEASE_NONE;
-  if (get_permissions(before) != get_permissions(after)) bits |= pb::LEASE_PERM;
+  // After a revocation of a directory's LEASE_ATTR, a kernel may keep the atime together with the permissions.
+  const bool has_new_atime = bits != pb::LEASE_NONE && before.attributes().atime() != after.attributes().atime();
+  if (has_new_atime || get_permissions(before) != get_permissions(after)) bits |= pb::LEASE_PERM;
   if (get_layout(before) != get_layout(after)) bits |= pb::LEASE_LAYOUT | pb::LEASE_ATTR;
   if (get_others(before) != get_others(after)) bits |= pb::LEASE_ATTR;
   return bits;

@@ -68,8 +68,10 @@ Task<int> InodeCache::UpdateAttributes(KernelThread& thread, Inode& inode, unsig
   if (!is_forced && (inode.invalid_fields & fields) == 0 && GetNow() < inode.expiry) co_return 0;
   const uint64_t version = versions_.attributes;
   const fuse_getattr_in request = {.getattr_flags = handle ? FUSE_GETATTR_FH : 0U, .fh = handle.value_or(0)};
+  thread.stack = fields == kPermissionFields && result == nullptr ? "fuse_permission" : "fuse_getattr";
   const FuseConnection::Reply reply =
       co_await connection_.Call(thread, FUSE_GETATTR, inode.node_id, EncodeParts(request));
+  thread.stack = {};
   if (reply.error_number != 0) co_return reply.error_number;
   const auto body = DecodePart<fuse_attr_out>(reply.body);
   co_await ApplyAttributes(thread, inode, body, version);

@@ -58,7 +58,7 @@ Task<int> KernelModel::InvalidateEntry(KernelThread& thread, uint64_t parent_id,
   const DentryPointer directory = parent->alias.lock();
   if (!directory || !directory->children.contains(name)) co_return ENOENT;
   const DentryPointer dentry = directory->children.at(name);
-  parent->RecordModification();
+  RecordNameChange(*parent);
   dentry->expiry = {};
   if (!only_expires) DentryCache::Unhash(*dentry);
   co_return 0;

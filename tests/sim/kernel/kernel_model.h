@@ -32,7 +32,7 @@ class KernelModel {
 
   // ---- Calls on names.
 
-  Task<int> Stat(KernelThread& thread, Path path, fuse_attr& status);
+  Task<int> Stat(KernelThread& thread, Path path, fuse_attr& status, unsigned fields = kAllFields);
   Task<int> ChangeMode(KernelThread& thread, Path path, mode_t mode);
   // mkdir or mknod.
   Task<int> MakeNode(KernelThread& thread, Path path, mode_t mode, fuse_attr& status);
@@ -55,6 +55,8 @@ class KernelModel {
 
   // The pages that one read of an uncached page requests.
   size_t read_ahead_page_count = 1;
+  // As on Linux 7.3. On 6.18, a change of a directory's names invalidates its permissions too.
+  bool keeps_directory_permissions = true;
 
  private:
   using Lookup = DentryCache::Lookup;
@@ -70,7 +72,7 @@ class KernelModel {
 
   // Repeats `attempt` once after ESTALE, with LOOKUP_REVAL.
   static Task<int> RetryIfStale(FunctionRef<Task<int>(bool is_forced)> attempt);
-  Task<int> TryStat(KernelThread& thread, Path path, fuse_attr& status, bool is_forced);
+  Task<int> TryStat(KernelThread& thread, Path path, fuse_attr& status, unsigned fields, bool is_forced);
   Task<int> TryChangeMode(KernelThread& thread, Path path, mode_t mode, bool is_forced);
   Task<int> TryMakeNode(KernelThread& thread, Path path, mode_t mode, fuse_attr& status, bool is_forced);
   Task<int> TryRemove(KernelThread& thread, Path path, bool is_directory, bool is_forced);
@@ -84,6 +86,8 @@ class KernelModel {
                               bool is_forced);
   // may_create and may_delete.
   Task<int> CheckDirectory(KernelThread& thread, Inode& directory);
+  // fuse_dir_changed.
+  void RecordNameChange(Inode& directory) const;
   // fuse_entry_unlinked.
   void RecordUnlink(Dentry& dentry);
   Task<> ReleaseFile(File file);

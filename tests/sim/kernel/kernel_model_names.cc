@@ -27,17 +27,16 @@ Task<int> KernelModel::RetryIfStale(FunctionRef<Task<int>(bool is_forced)> attem
   co_return error_number == ESTALE ? co_await attempt(/*is_forced=*/true) : error_number;
 }
 
-Task<int> KernelModel::Stat(KernelThread& thread, Path path, fuse_attr& status) {
+Task<int> KernelModel::Stat(KernelThread& thread, Path path, fuse_attr& status, unsigned fields) {
   const SystemCallScope scope(thread, SYS_newfstatat, {kWorkingDirectory, kFirstPath}, {ToAbsolutePath(path)});
-  co_return co_await RetryIfStale([&](bool is_forced) { return TryStat(thread, path, status, is_forced); });
+  co_return co_await RetryIfStale([&](bool is_forced) { return TryStat(thread, path, status, fields, is_forced); });
 }
 
-Task<int> KernelModel::TryStat(KernelThread& thread, Path path, fuse_attr& status, bool is_forced) {
+Task<int> KernelModel::TryStat(KernelThread& thread, Path path, fuse_attr& status, unsigned fields, bool is_forced) {
   const Lookup lookup = co_await dentries_.WalkPath(thread, dentries_.GetRoot(), path, is_forced);
   if (lookup.error_number != 0) co_return lookup.error_number;
   co_await thread.Preempt();
-  co_return co_await inodes_.UpdateAttributes(thread, *lookup.dentry->inode, kAllFields, /*is_forced=*/false, {},
-                                              &status);
+  co_return co_await inodes_.UpdateAttributes(thread, *lookup.dentry->inode, fields, /*is_forced=*/false, {}, &status);
 }
 
 Task<int> KernelModel::ChangeMode(KernelThread& thread, Path path, mode_t mode) {
@@ -81,8 +80,13 @@ Task<int> KernelModel::TryMakeNode(KernelThread& thread, Path path, mode_t mode,
   if (reply.error_number != 0) co_return reply.error_number;
   const auto entry = DecodePart<fuse_entry_out>(reply.body);
   status = entry.attr;
-  directory.RecordModification();
+  RecordNameChange(directory);
   co_return (co_await dentries_.AddEntry(thread, parent, name, entry, {})).error_number;
+}
+
+void KernelModel::RecordNameChange(Inode& directory) const {
+  directory.RecordModification();
+  if (!keeps_directory_permissions) directory.invalid_fields = kAllFields;
 }
 
 void KernelModel::RecordUnlink(Dentry& dentry) {
@@ -116,7 +120,7 @@ Task<int> KernelModel::TryRemove(KernelThread& thread, Path path, bool is_direct
       co_await connection_.Call(thread, is_directory ? FUSE_RMDIR : FUSE_UNLINK, directory.node_id, EncodeParts(name));
   if (reply.error_number == ENOENT) DentryCache::Unhash(*dentry);
   if (reply.error_number != 0) co_return reply.error_number;
-  directory.RecordModification();
+  RecordNameChange(directory);
   RecordUnlink(*dentry);
   co_return 0;
 }
@@ -182,8 +186,8 @@ Task<int> KernelModel::RenameLocked(KernelThread& thread, DentryPointer source, 
   }
   if (reply.error_number != 0) co_return reply.error_number;
   moved.invalid_fields |= kTimeFields;
-  source_parent->inode->RecordModification();
-  target_parent->inode->RecordModification();
+  RecordNameChange(*source_parent->inode);
+  RecordNameChange(*target_parent->inode);
   if (target) RecordUnlink(*target);
   DentryCache::Move(source, target_parent, target_name);
   co_return 0;
@@ -211,7 +215,7 @@ Task<KernelModel::Lookup> KernelModel::LookUpOrCreate(KernelThread& thread, Path
       co_await connection_.Call(thread, FUSE_CREATE, directory.node_id, EncodeParts(request, name));
   if (reply.error_number != 0) co_return Lookup{reply.error_number};
   opened = DecodePart<fuse_open_out>(reply.body, sizeof(fuse_entry_out));
-  directory.RecordModification();
+  RecordNameChange(directory);
   co_return co_await dentries_.AddEntry(thread, parent, name, DecodePart<fuse_entry_out>(reply.body), {});
 }
 

@@ -22,6 +22,12 @@ Task<> StoreAndWake(Task<int> call, std::optional<int>& result, Fiber* const& sl
   if (sleeper != nullptr) sleeper->Wake();
 }
 
+unsigned ToAttributeMask(unsigned statx_mask) {
+  return ((statx_mask & (STATX_MODE | STATX_UID | STATX_GID)) != 0 ? kPermissionFields : 0) |
+         ((statx_mask & (STATX_SIZE | STATX_BLOCKS | STATX_NLINK)) != 0 ? kSizeField : 0) |
+         ((statx_mask & (STATX_MTIME | STATX_CTIME)) != 0 ? kTimeFields : 0);
+}
+
 Task<int> CallAndGetErrno(Task<FuseConnection::Reply> call) { co_return (co_await call).error_number; }
 
 }  // namespace
@@ -77,6 +83,7 @@ std::string SimulatedKernel::ReadThreadFile(pid_t thread, std::string_view name)
   if (name == "stat")
     return fmt::format("{} (caller) {} 0 0 0 0 0 0 0 0 0 0 {} 0 0 0 0 0 1 0 0", thread, state->state, state->cpu_ticks);
   if (name == "wchan") return state->state != 'D' ? "0" : state->waits_for_page ? "folio_wait_bit" : "down_write";
+  if (name == "stack") return state->state == 'R' ? "" : std::string(state->stack);
   if (name != "syscall") return {};
   return state->state == 'R' ? "running\n"
                              : fmt::format("{} {:#x} 0x1 0x1\n", state->system_call, fmt::join(state->arguments, " "));
@@ -176,9 +183,14 @@ int SimulatedKernel::ReadCachedStatus(const std::filesystem::path& path, struct 
   return 0;
 }
 
-int SimulatedKernel::ReadStatus(int directory, const std::filesystem::path& path, int flags, unsigned /*mask*/,
+int SimulatedKernel::ReadStatus(int directory, const std::filesystem::path& path, int flags, unsigned mask,
                                 struct statx& status) {
-  if (directory == AT_FDCWD) return ReadCachedStatus(path, status);
+  if (directory == AT_FDCWD && (flags & AT_STATX_DONT_SYNC) != 0) return ReadCachedStatus(path, status);
+  if (fuse_attr attributes = {}; directory == AT_FDCWD) {
+    const std::filesystem::path relative_path = EnterHost(path);
+    Thread& thread = GetPrivateThread();
+    return RunInKernel(thread.host->model->Stat(thread, relative_path, attributes, ToAttributeMask(mask)));
+  }
   if (directory < 0) return SetErrno(EBADF);
   const Descriptor descriptor = descriptors_.at(directory);
   Thread& thread = *descriptor.owner;

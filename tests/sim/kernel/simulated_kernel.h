@@ -30,6 +30,7 @@ class SimulatedKernel final : public Kernel {
   ssize_t WriteMessage(int device, std::span<const iovec> parts) override;
 
   std::string ReadThreadFile(pid_t thread, std::string_view name) override;
+  int OpenThreadFile(pid_t /*thread*/, std::string_view /*name*/) override { return -1; }
   std::string ReadThreadString(pid_t thread, uintptr_t address) override;
   std::vector<pid_t> ListThreads(pid_t process) override;
   std::vector<pid_t> ListProcesses() override { return {}; }

@@ -178,6 +178,23 @@ TEST_P(KernelModelTest, CallsOnNamesSendTheseRequests) {
   EXPECT_EQ(Trace(kUnlink, "moved"), "unlink 1");
 }
 
+TEST_P(KernelModelTest, ExpiryOfADentryInvalidatesOnlyTheTimesOfItsParent) {
+  EXPECT_EQ(Finish(InvalidateEntry(kDirectory, "f", /*only_expires=*/true))->error_number, 0);
+  EXPECT_EQ(Trace(kStat, "d/f"), "lookup f");
+  EXPECT_EQ(Trace(kStat, "d"), "getattr 2");
+  EXPECT_EQ(Finish(InvalidateEntry(kDirectory, "absent", /*only_expires=*/true))->error_number, ENOENT);
+  EXPECT_EQ(Trace(kStat, "d"), "");
+}
+
+TEST_P(KernelModelTest, ReplyBehindTheExpiryOfADentryValidatesTheTimesOfItsParent) {
+  Finish(InvalidateEntry(kDirectory, "f", /*only_expires=*/true));
+  const CallPointer call = StartAndHold(FUSE_GETATTR, kStat, "d");
+  Finish(InvalidateEntry(kDirectory, "f", /*only_expires=*/true));
+  SendHeldReply();
+  Finish(call);
+  EXPECT_EQ(Trace(kStat, "d"), "");
+}
+
 TEST_P(KernelModelTest, CallsOnDescriptorsSendTheseRequests) {
   EXPECT_EQ(Trace(kOpen, "d/f"), "open 3");
   EXPECT_EQ(Trace(kRead), "read 3");

@@ -22,6 +22,10 @@ Task<> ReportTimeoutLater(std::string description) {
   ReportViolation("{} takes over {} s", description, timeout / 1s);
 }
 
+std::string GetParentPath(size_t path_index) {
+  return std::filesystem::path(kContestedPaths.at(path_index)).parent_path();
+}
+
 }  // namespace
 
 Task<bool> SimulatedCaller::Think() {
@@ -84,6 +88,7 @@ Task<> SimulatedCaller::RunNameCalls() {
   const size_t path_count = state_.scenario.contested_path_count;
   std::vector<NameCall>& calls = state_.name_calls.emplace_back();
   while (co_await Think()) {
+    if (random_.Draw(0.15)) co_await ReadDirectoryTime(GetParentPath(random_.GetBelow(path_count)));
     NameCall call = {.kind = random_.Draw(0.5)
                                  ? kStat
                                  : random_.ChooseOneOf({kCreate, kMakeDirectory, kUnlink, kRemoveDirectory, kRename,
@@ -92,10 +97,22 @@ Task<> SimulatedCaller::RunNameCalls() {
                      .thread = thread_.id,
                      .start_time = GetNow()};
     call.target = (call.path + random_.GetBetween(1, path_count - 1)) % path_count;
+    TimeHistory& times = state_.directory_times[GetParentPath(call.path)];
+    const size_t earlier_time_count = times.BeginChange();
     call.error_number = co_await MakeCall(call.Describe(), MakeNameCall(call), {ENOENT, EEXIST, EISDIR, ENOTDIR});
     call.end_time = GetNow();
     calls.push_back(call);
+    if (call.kind != kStat && call.error_number == 0) times.EndChange(earlier_time_count);
   }
+}
+
+Task<> SimulatedCaller::ReadDirectoryTime(std::string path) {
+  TimeHistory& times = state_.directory_times[path];
+  const size_t outdated_count = times.BeginRead();
+  const std::string description = Describe("stat", path);
+  fuse_attr status = {};
+  if (co_await MakeCall(description, model_.Stat(thread_, path, status)) == 0)
+    times.EndRead(outdated_count, description, status.mtime * 1'000'000'000 + status.mtimensec);
 }
 
 Task<> SimulatedCaller::ReadStatus(const FileHistory& history, const KernelModel::File* file) {

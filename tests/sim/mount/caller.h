@@ -4,6 +4,7 @@
 #include "sim/mount/file_history.h"
 #include "sim/mount/name_history.h"
 #include "sim/mount/scenario.h"
+#include "sim/mount/time_history.h"
 
 namespace firn::sim {
 
@@ -18,6 +19,7 @@ struct WorkloadState {
   TimePoint end_time;
   std::deque<FileHistory> files;
   std::deque<std::vector<NameCall>> name_calls;
+  std::map<std::string, TimeHistory> directory_times;
   uint32_t last_stamp = 0;
   uint64_t call_count = 0;
   uint64_t failed_call_count = 0;
@@ -47,6 +49,7 @@ class SimulatedCaller {
   Task<int> MakeNameCall(NameCall& call);
   Task<int> CreateFile(std::string path, uint64_t& inode);
 
+  Task<> ReadDirectoryTime(std::string path);
   Task<> ReadStatus(const FileHistory& history, const KernelModel::File* file);
   Task<> ReadBlock(const FileHistory& history, const KernelModel::File& file);
   Task<> ChangeMode(FileHistory& history);

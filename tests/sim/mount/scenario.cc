@@ -25,6 +25,7 @@ MountScenario DrawMountScenario(Random& random) {
   (random.Draw(0.5) ? scenario.name_caller_count : scenario.file_caller_count) = random.ChooseOneOf({1, 2, 3});
   scenario.contested_path_count = random.ChooseOneOf({2, 3, 5});
   scenario.read_ahead_page_count = random.ChooseOneOf({0, 1, 4});
+  scenario.keeps_directory_permissions = random.Draw(0.7);
   scenario.max_latency = random.ChooseOneOf<Duration>({200us, 2ms});
   scenario.max_think_time = random.ChooseOneOf<Duration>({5ms, 50ms, 300ms});
   scenario.duration = std::min<Duration>(200 * scenario.max_think_time, 20s);

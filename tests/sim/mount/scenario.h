@@ -22,6 +22,7 @@ struct MountScenario {
   Faults faults = Faults::kNone;
   ClusterConfig config;
   size_t mount_count = 0;
+  bool keeps_directory_permissions = true;  // See KernelModel.
   bool cache_file_names = false;
   // For each mount.
   int name_caller_count = 0;

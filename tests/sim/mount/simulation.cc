@@ -51,6 +51,7 @@ class MountSimulation {
                                                                 .client = {.connect_eagerly = true},
                                                                 .cache_file_names = scenario_.cache_file_names});
       mount.GetModel().read_ahead_page_count = scenario_.read_ahead_page_count;
+      mount.GetModel().keeps_directory_permissions = scenario_.keeps_directory_permissions;
       if (!world_.RunUntil([&] { return mount.IsReady(); }, kSettleTimeout)) ReportViolation("a mount does not start");
     }
   }

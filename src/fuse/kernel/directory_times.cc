@@ -1,0 +1,67 @@
+#include "fuse/kernel/directory_times.h"
+
+namespace firn {
+namespace {
+
+constexpr Duration kPeriod = 1s;
+// In this period and the previous one. A lease and its revocation cost as much as four inspected permission checks.
+constexpr uint32_t kMinBusyLookupCount = 4;
+// Between the requests for such a directory, if the kernel can keep its permissions.
+constexpr Duration kMinRequestInterval = 2ms;
+constexpr Duration kMaxRequestInterval = 256ms;
+
+// For any other lease, which ends with the next change. It was worth its requests if it has covered this many lookups.
+constexpr uint32_t kMinLeasedLookupCount = 16;
+// The inspected checks before the next one.
+constexpr uint32_t kMinCheckCount = 8;
+constexpr uint32_t kMaxCheckCount = 256;
+
+// The holder of the lock may be a change that waits for the acknowledgement of this revocation.
+constexpr Duration kLockTimeout = 1ms;
+
+}  // namespace
+
+void DirectoryTimes::Directory::AdvancePeriod(TimePoint now) {
+  if (now < period_end) return;
+  previous_lookup_count = now < period_end + kPeriod ? lookup_count : 0;
+  lookup_count = 0;
+  period_end = now + kPeriod;
+}
+
+void DirectoryTimes::RecordLookup(const EntryKey& key) {
+  Directory& directory = directories_.Update(key.first);
+  directory.AdvancePeriod(GetNow());
+  ++directory.lookup_count;
+  if (directory.check_count == 0) ++directory.unchecked_lookup_count;
+  directory.last_name = key.second;
+}
+
+bool DirectoryTimes::ShouldRequestLease(Fid directory) {
+  const TimePoint now = GetNow();
+  Directory& state = directories_.Update(directory);
+  state.AdvancePeriod(now);
+  if (state.check_count++ == 0) {
+    const bool was_useful = state.unchecked_lookup_count >= kMinLeasedLookupCount;
+    state.max_check_count = std::clamp(was_useful ? 0 : 2 * state.max_check_count, kMinCheckCount, kMaxCheckCount);
+  }
+  const bool is_busy = state.lookup_count + state.previous_lookup_count >= kMinBusyLookupCount;
+  const bool is_due = is_busy && can_invalidate_
+                          ? now >= state.request_time + std::max(state.request_interval, kMinRequestInterval)
+                          : state.check_count > state.max_check_count;
+  if (!is_due) return false;
+  state.request_time = now;
+  state.check_count = state.unchecked_lookup_count = 0;
+  return true;
+}
+
+// The kernel treats the expiry of any dentry as a change of its parent.
+Task<bool> DirectoryTimes::InvalidateTimes(Fid directory) {
+  Directory* state = can_invalidate_ ? directories_.Find(directory) : nullptr;
+  if (state == nullptr || state->last_name.empty()) co_return false;
+  const int error_number = co_await notifier_.ExpireEntry(directory, state->last_name, GetNow() + kLockTimeout);
+  Duration& interval = directories_.Update(directory).request_interval;
+  interval = error_number == 0 ? 0s : std::clamp(2 * interval, 2 * kMinRequestInterval, kMaxRequestInterval);
+  co_return error_number == 0;
+}
+
+}  // namespace firn

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <string>
+
+#include "client/expiring_map.h"
+#include "fuse/kernel/kernel_notifier.h"
+#include "fuse/kernel/node_table.h"
+
+namespace firn {
+
+// The kernel has one timeout for the permissions and the times of a directory, so it can cache the permissions only
+// while the times are leased. Each change of a name revokes that lease. This class decides when another one is worth
+// its requests, and invalidates only the times where the kernel can. See journal/path-walks.md.
+class DirectoryTimes {
+ public:
+  explicit DirectoryTimes(KernelNotifier& notifier) : notifier_(notifier) {}
+
+  // For a kernel that keeps a directory's permissions valid when one of its names changes or expires.
+  void EnableInvalidation() { can_invalidate_ = true; }
+
+  void RecordLookup(const EntryKey& key);
+
+  // For a GETATTR of `directory` while only its permissions are leased. The caller must then send that request.
+  bool ShouldRequestLease(Fid directory);
+
+  // Invalidates the times, size and link count of `directory`. A reply that the kernel has yet to process undoes that.
+  // Returns false if it is impossible or would have to wait for the directory's lock.
+  Task<bool> InvalidateTimes(Fid directory);
+
+ private:
+  static constexpr size_t kMaxDirectoryCount = 16384;
+  static constexpr Duration kRetention = 64s;
+
+  struct Directory {
+    std::string last_name;  // Of a dentry, which may be negative.
+    TimePoint period_end;
+    uint32_t lookup_count = 0;  // In the period that ends at `period_end`.
+    uint32_t previous_lookup_count = 0;
+    // Since the last request for a lease.
+    uint32_t check_count = 0;
+    uint32_t unchecked_lookup_count = 0;  // Before the first of these checks.
+    TimePoint request_time;
+    // These double after each lease that was not worth its requests.
+    uint32_t max_check_count = 0;
+    Duration request_interval{};
+
+    void AdvancePeriod(TimePoint now);
+  };
+
+  KernelNotifier& notifier_;
+  bool can_invalidate_ = false;
+  ExpiringMap<Node, Directory> directories_{kMaxDirectoryCount, kRetention};
+};
+
+}  // namespace firn
