@@ -34,5 +34,8 @@ reports. A counter outside the data directory is rolled back with a snapshot of 
 **Cost.** One round trip to a storage node in each change, shared by concurrent ones, and two in a change across shards. 1 s at a cold start. One
 call takes 0.2 s longer when the last storage node stops answering. Speed was not measured on an idle machine.
 
+**Later the reply stopped waiting** (`short-commit.md`). The wait was 164 us of each mutation, and 0.3 requests for each operation. The position now leaves
+with the reply, or up to 10 ms later under load. That adds one case to the limit: the mount and all replicas fail within those 10 ms, and the replicas return on old disks.
+
 **Tests.** `test_rollback_reconciliation.py::test_disks_that_lack_only_a_change_that_no_storage_node_has_seen_halt_the_shard`, and
 `test_rollback_witnesses.py`, which also asserts the documented behaviour without a witness. `docs/guarantees.md` puts that case outside the fault model.

@@ -65,12 +65,6 @@ int GetMaxAwakeThreadCount() {
   return max_count;
 }
 
-// Never destroyed, because threads poll until the process has exited.
-MachineLoad& GetMachineLoad() {
-  static auto* const load = new MachineLoad;
-  return *load;
-}
-
 }  // namespace
 
 TimePoint ReadMonotonicClock() {
@@ -81,7 +75,7 @@ TimePoint ReadMonotonicClock() {
 
 AdaptivePoller::AdaptivePoller(Duration max_poll_duration) : max_poll_duration_(max_poll_duration) {
   ShortenTimeSlice();
-  GetMachineLoad();  // Opens its file while descriptors are available.
+  OpenMachineLoad();  // While descriptors are available.
   AddAwakeThreads(1);
 }
 
@@ -114,7 +108,7 @@ bool AdaptivePoller::Poll(TimePoint start, FunctionRef<bool()> is_ready) {
   for (TimePoint now = start; now < start + max_poll_duration_;) {
     if (is_ready()) return true;
     if (awake_thread_count.load(std::memory_order_relaxed) > GetMaxAwakeThreadCount()) return false;
-    if (!GetMachineLoad().HasFreeCores(now)) return false;
+    if (!IsLoadBelowPollingLimit(now)) return false;
     const TimePoint previous = now;
     sched_yield();
     now = ReadMonotonicClock();

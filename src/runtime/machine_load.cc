@@ -3,31 +3,60 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
+#include <atomic>
 #include <cstdio>
 
 namespace firn {
 namespace {
 
-// The other cores stay idle for the threads that are woken.
-constexpr long kMaxRunnablePercent = 80;
+constexpr long kDefaultLimitPercent = 50;
+constexpr long kRaisedLimitPercent = 80;
 constexpr Duration kSampleInterval = 2ms;
+// A sample weighs as much as the share of this time that has passed since the previous one.
+constexpr Duration kAveragingDuration = 8ms;
+
+thread_local long limit_percent = kDefaultLimitPercent;
+
+// Any thread may call. A race only loses or repeats a sample.
+class MachineLoad {
+ public:
+  long GetRunnablePercent(TimePoint now) {
+    const Duration age = now - sample_time_.load();
+    if (age < kSampleInterval) return percent_;
+    sample_time_ = now;
+    const long previous = percent_;
+    return percent_ =
+               previous + (ReadRunnablePercent() - previous) * std::min(age, kAveragingDuration) / kAveragingDuration;
+  }
+
+ private:
+  long ReadRunnablePercent() const {
+    std::array<char, 128> text{};
+    long runnable_count = core_count_;
+    if (pread(descriptor_, text.data(), text.size() - 1, 0) > 0)
+      std::sscanf(text.data(), "%*s %*s %*s %ld", &runnable_count);
+    return runnable_count * 100 / core_count_;
+  }
+
+  const int descriptor_ = open("/proc/loadavg", O_RDONLY | O_CLOEXEC);  // Threads poll until the process has exited.
+  const long core_count_ = sysconf(_SC_NPROCESSORS_ONLN);
+  std::atomic<TimePoint> sample_time_;
+  std::atomic<long> percent_ = 0;
+};
+
+MachineLoad& GetMachineLoad() {
+  static MachineLoad load;
+  return load;
+}
 
 }  // namespace
 
-MachineLoad::MachineLoad()
-    : load_file_(open("/proc/loadavg", O_RDONLY | O_CLOEXEC)), core_count_(sysconf(_SC_NPROCESSORS_ONLN)) {}
+void OpenMachineLoad() { GetMachineLoad(); }
 
-bool MachineLoad::HasFreeCores(TimePoint now) {
-  if (now >= next_sample_time_.load()) {
-    next_sample_time_ = now + kSampleInterval;
-    std::array<char, 128> text{};
-    long runnable_count = 0;
-    has_free_cores_ = pread(load_file_.Get(), text.data(), text.size() - 1, 0) > 0 &&
-                      std::sscanf(text.data(), "%*s %*s %*s %ld", &runnable_count) == 1 &&
-                      runnable_count * 100 <= core_count_ * kMaxRunnablePercent;
-  }
-  return has_free_cores_;
-}
+void RaisePollingLimit() { limit_percent = kRaisedLimitPercent; }
+
+bool IsLoadBelowPollingLimit(TimePoint now) { return GetMachineLoad().GetRunnablePercent(now) <= limit_percent; }
 
 }  // namespace firn

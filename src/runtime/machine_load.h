@@ -1,25 +1,17 @@
 #pragma once
 
-#include <atomic>
-
 #include "common/time.h"
-#include "runtime/local_file.h"
 
+// Decides from the number of runnable threads on the whole machine whether a thread may poll. The pollers of all
+// processes count, so together they leave cores idle for the threads that are woken. See journal/short-commit.md.
 namespace firn {
 
-// How many threads of the whole machine run or wait for a core. Any thread may call.
-class MachineLoad {
- public:
-  MachineLoad();
+// Opens /proc/loadavg, unless it is open. Without that file no thread polls.
+void OpenMachineLoad();
 
-  // From a sample of the last 2 ms. False if the load is unknown.
-  bool HasFreeCores(TimePoint now);
+// Lets the calling thread poll until 80% of the cores are in use, instead of 50%. For one that many callers wait for.
+void RaisePollingLimit();
 
- private:
-  const UniqueDescriptor load_file_;
-  const long core_count_;
-  std::atomic<TimePoint> next_sample_time_;
-  std::atomic<bool> has_free_cores_ = false;
-};
+bool IsLoadBelowPollingLimit(TimePoint now);
 
 }  // namespace firn

@@ -4,6 +4,7 @@
 
 #include "runtime/adaptive_poller.h"
 #include "runtime/loop_thread.h"
+#include "runtime/machine_load.h"
 
 namespace firn {
 namespace {
@@ -69,6 +70,7 @@ void OutputThread::WaitUntilCompleted(uint64_t count) const {
 }
 
 void OutputThread::RunJobs() {
+  RaisePollingLimit();
   AdaptivePoller poller(LoopOptions::GetDefaultPollDuration());
   for (uint64_t count = 0; !is_stopping_;) {
     if ((state_ & ~kSleeping) > count) {

@@ -5,6 +5,7 @@
 #include "cluster/placement.h"
 #include "runtime/data_directory.h"
 #include "runtime/local_disk.h"
+#include "runtime/machine_load.h"
 #include "runtime/socket.h"
 
 namespace firn {
@@ -30,6 +31,12 @@ uint32_t GetIoThreadCount(const ServerOptions& options, Role role) {
   if (options.io_thread_count != 0) return options.io_thread_count;
   if (role != kMetaRole && role != kDataRole) return 1;  // Clients ask the other roles only for their status.
   return std::clamp(std::thread::hardware_concurrency() / 2, 1U, kMaxIoThreadCount);
+}
+
+std::unique_ptr<LoopThread> StartServingThread(std::string name) {
+  auto thread = std::make_unique<LoopThread>(std::move(name));
+  thread->GetLoop().Post(RaisePollingLimit);
+  return thread;
 }
 
 }  // namespace
@@ -67,7 +74,7 @@ Result<std::unique_ptr<ServerHost>> ServerHost::Create(const ServerOptions& opti
                      options.max_direct_client_count);
   if (node->role == kMetaRole) {
     auto& log = host->log_thread_;
-    log.thread = std::make_unique<LoopThread>("firn-log");
+    log.thread = StartServingThread("firn-log");
     log.object = log.thread->RunFunction([&] { return std::make_unique<LogEndpoint>(*context); });
     host->environment_.log_reactor = {&log.thread->GetLoop(), &log.object->network};
   }
@@ -84,11 +91,11 @@ ServerHost::~ServerHost() {
 
 void ServerHost::StartThreads(uint32_t reactor_count, uint32_t io_thread_count, size_t max_direct_client_count) {
   for (uint32_t index = 0; index < io_thread_count; ++index) {
-    io_threads_.emplace_back(std::make_unique<LoopThread>(fmt::format("firn-io-{}", index)));
+    io_threads_.emplace_back(StartServingThread(fmt::format("firn-io-{}", index)));
   }
   std::vector<std::vector<ReactorPipes>> pipes_by_io_thread(io_thread_count);
   for (uint32_t index = 0; index < reactor_count; ++index) {
-    auto& reactor = reactors_.emplace_back(std::make_unique<LoopThread>(fmt::format("firn-reactor-{}", index)));
+    auto& reactor = reactors_.emplace_back(StartServingThread(fmt::format("firn-reactor-{}", index)));
     std::vector<ReactorPipes> pipes;
     for (uint32_t io_index = 0; io_index < io_thread_count; ++io_index) {
       pipes.push_back({std::make_shared<FramePipe>(reactor.thread->GetLoop()),

@@ -7,7 +7,6 @@
 #include "runtime/connection_multiplexer.h"
 #include "runtime/listener.h"
 #include "runtime/log_writer.h"
-#include "runtime/output_thread.h"
 #include "runtime/reactor_acceptor.h"
 #include "runtime/runtime.h"
 #include "runtime/tcp_network.h"
@@ -42,7 +41,6 @@ class ServerHost {
         : network(context),
           acceptor(*context, network.GetDispatcher(), reactor, reactor_count, pipes, max_direct_client_count) {}
 
-    OutputThread output_thread;
     TcpNetwork network;
     ReactorAcceptor acceptor;
   };

@@ -136,7 +136,7 @@ TEST(AdaptivePollerTest, DoesNotPollWhileTheMachineHasNoFreeCore) {
     });
   }
   started.wait();
-  std::this_thread::sleep_for(5ms);  // Until an earlier sample of the load has expired.
+  std::this_thread::sleep_for(10ms);  // Until an earlier average of the load has expired.
   int check_count = 0;
   EXPECT_FALSE(AdaptivePoller(1s).PollUnlessSuspended([&] { return ++check_count > 1; }));
 }
