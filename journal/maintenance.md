@@ -22,7 +22,8 @@ After the end, `replacement_delay` counts anew: otherwise `stop`, typed a second
 
 **The limit is on what each node fetches.** A cluster-wide budget needs a coordinator, and a node can only divide it by guessing who
 else rebuilds. A chunk's size is unknown before its fetch. Charging afterwards would let 32 concurrent repairs overshoot by 128 MiB, so
-each reserves 4 MiB and returns the rest. Checkpoints are not limited: they have their own pacing, and a slow one must start again.
+each reserves 4 MiB and returns the rest. A wiped node starts on the initial map, and in one test run fetched 44 chunks before it
+learned of the limit, so it now asks for the latest map first. Checkpoints are not limited: they have their own pacing, and a slow one must start again.
 
 **A degraded release is off by default.** It gains the space of every archived file during the outage. It costs the proof that the second copy still
 exists: the absent node may have lost it, or may never return. It needs the other node's confirmation now, two copies that were read back

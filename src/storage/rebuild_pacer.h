@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "cluster/shard_router.h"
-#include "io/notifier.h"
+#include "io/task_scope.h"
 
 namespace firn {
 
@@ -14,13 +14,17 @@ namespace firn {
 // reservation if that is more.
 class RebuildPacer {
  public:
-  explicit RebuildPacer(ShardRouter& router) : router_(router) {}
+  explicit RebuildPacer(ShardRouter& router) : router_(router) {
+    // A node on an empty disk has the most to rebuild, and does not know the limit yet.
+    if (router.GetMap().version() == 0) first_fetch_.Spawn(FetchMap());
+  }
 
   // In bytes per second. 0 is unlimited.
   uint64_t GetBandwidth() const { return router_.GetMap().maintenance().rebuild_bandwidth(); }
 
   // Call before a transfer of up to `byte_count` bytes.
   Task<> Reserve(uint64_t byte_count) {
+    co_await first_fetch_.WaitUntilAtMost(0);
     while (true) {
       const auto bandwidth = static_cast<double>(GetBandwidth());
       const Seconds elapsed = GetNow() - std::exchange(update_time_, GetNow());
@@ -42,10 +46,13 @@ class RebuildPacer {
  private:
   using Seconds = std::chrono::duration<double>;
 
+  Task<> FetchMap() { co_await router_.GetMapClient().FetchLatestMap(); }
+
   ShardRouter& router_;
   double reserved_bytes_ = 0;  // Falls at the bandwidth.
   TimePoint update_time_ = GetNow();
   Notifier refunded_;
+  TaskScope first_fetch_;
 };
 
 }  // namespace firn
