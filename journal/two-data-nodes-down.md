@@ -28,5 +28,5 @@ and 1 of 4 writes of 64 MiB failed with `ETIMEDOUT`. A restore has consecutive n
 
 ## Result
 
-`substitute_test.cc`, in virtual time with 4 to 6 nodes: 60 writes in a row take under 2 s together, with two nodes crashed or paused. Without substitutes the first
-chunk that has both nodes fails after its 10 s. `test_two_data_nodes_down.py` runs the main job and a restore of 48 MiB that way, with no call over 5 s.
+`substitute_test.cc`, in virtual time with 4 to 6 nodes: 60 writes in a row take under 2 s together, with two nodes crashed or paused.
+`test_two_data_nodes_down.py` runs the main job and a restore of 48 MiB that way, with no call over 5 s.

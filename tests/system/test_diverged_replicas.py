@@ -81,7 +81,7 @@ def test_corrupt_table_file_is_replaced_without_a_restart(cluster):
 
 
 @pytest.mark.timeout(240)
-@pytest.mark.cluster_options(meta_scrub_interval="2s", leader_balancing_delay="0s")
+@pytest.mark.cluster_options(meta_scrub_interval="2s")
 def test_nothing_is_rebuilt_or_deleted_without_a_majority(cluster):
     paths = [cluster.mounts[0] / f"file-{index}" for index in range(3)]
     contents = [write_file(path, FILE_SIZE) for path in paths]
