@@ -28,6 +28,17 @@ uint64_t RevocationQueue::Add(Revocation revocation, TimePoint now) {
   return last_sequence_;
 }
 
+pb::Revocation* RevocationQueue::Extend(uint64_t sequence, TimePoint lease_expiry,
+                                        const std::shared_ptr<PendingChange>& change) {
+  const auto position = entries_.find(sequence);
+  if (position == entries_.end()) return nullptr;
+  Entry& entry = position->second;
+  if (entry.is_delivered || entry.is_in_reply || entry.is_released) return nullptr;
+  entry.lease_expiry = std::max(entry.lease_expiry, lease_expiry);
+  if (change) entry.changes.emplace_back(change)->AddRevocation(/*is_in_reply=*/false);
+  return &entry.message;
+}
+
 void RevocationQueue::FinishChanges(Entry& entry) {
   for (const std::shared_ptr<PendingChange>& change : entry.changes)
     barrier_.FinishRevocation(change, entry.is_in_reply);
@@ -83,6 +94,7 @@ void RevocationQueue::DeliverDueRevocations(TimePoint now, pb::PollResponse& res
   for (auto& [sequence, entry] : entries_) {
     if (entry.next_delivery_time > now) continue;
     entry.next_delivery_time = now + kRedeliveryInterval;
+    entry.is_delivered = true;
     *response.add_revocations() = entry.message;
   }
 }

@@ -38,6 +38,9 @@ class RevocationQueue {
 
   // Assigns the next sequence, and returns it.
   uint64_t Add(Revocation revocation, TimePoint now);
+  // If the revocation `sequence` has not been delivered yet, makes it stand for a later one too, and returns its
+  // message for the caller to update. Otherwise returns null. `change` may be null.
+  pb::Revocation* Extend(uint64_t sequence, TimePoint lease_expiry, const std::shared_ptr<PendingChange>& change);
   void Acknowledge(uint64_t sequence);
   void AcknowledgeAll();
 
@@ -59,7 +62,8 @@ class RevocationQueue {
     TimePoint issue_time;
     TimePoint first_delivery_time;  // In a poll.
     TimePoint next_delivery_time;
-    bool is_released = false;  // Its changes have gone ahead without the acknowledgement.
+    bool is_delivered = false;  // In a poll.
+    bool is_released = false;   // Its changes have gone ahead without the acknowledgement.
   };
 
   void FinishChanges(Entry& entry);

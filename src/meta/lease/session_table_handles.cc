@@ -22,9 +22,11 @@ constexpr Duration kBufferReportTimeout = 2s;
 
 constexpr int kMaxChangedRangeCount = 8;
 
-// Adds the bytes that `mutation` has changed in a file that now has `size` bytes.
-void AddChangedRanges(const pb::Mutation& mutation, uint64_t size, pb::Revocation& revocation) {
-  std::vector<std::pair<uint64_t, uint64_t>> ranges;
+using ChangedRange = std::pair<uint64_t, uint64_t>;  // Its first byte and its end.
+
+// The bytes that `mutation` has changed in a file that now has `size` bytes, in ascending order.
+std::vector<ChangedRange> ListChangedRanges(const pb::Mutation& mutation, uint64_t size) {
+  std::vector<ChangedRange> ranges;
   const pb::CommitWrite& commit = mutation.commit_write();
   if (mutation.set_attributes().has_size()) {
     ranges.emplace_back(size, kMaxFileSize);
@@ -36,13 +38,21 @@ void AddChangedRanges(const pb::Mutation& mutation, uint64_t size, pb::Revocatio
   }
   std::ranges::sort(ranges);
   if (commit.is_append() && !ranges.empty()) ranges = {{size - std::min(size, ranges.back().second), size}};
+  return ranges;
+}
+
+void AddChangedRanges(const std::vector<ChangedRange>& ranges, pb::Revocation& revocation) {
   auto& changed = *revocation.mutable_changed_ranges();
   for (const auto [begin, end] : ranges) {
-    if (changed.empty() ||
-        (changed.size() < kMaxChangedRangeCount && changed.rbegin()->offset() + changed.rbegin()->length() < begin)) {
+    const auto get_end = [](const pb::ByteRange& range) { return range.offset() + range.length(); };
+    if (changed.empty() || (changed.size() < kMaxChangedRangeCount &&
+                            (get_end(*changed.rbegin()) < begin || end < changed.rbegin()->offset()))) {
       changed.Add()->set_offset(begin);
     }
-    changed.rbegin()->set_length(std::max(changed.rbegin()->length(), end - changed.rbegin()->offset()));
+    pb::ByteRange& last = *changed.rbegin();
+    const uint64_t last_end = std::max(get_end(last), end);
+    last.set_offset(std::min(last.offset(), begin));
+    last.set_length(last_end - last.offset());
   }
 }
 
@@ -88,36 +98,52 @@ void SessionTable::ReassertHandle(uint64_t session_id, const pb::Handle& handle)
   handles_.RecordPageHolder(session_id, fid);
 }
 
+// While a session has yet to poll, all commits of a file share one revocation. Otherwise N writers would get N each.
 void SessionTable::RevokePages(Fid fid, const Requester& requester, const std::shared_ptr<PendingChange>& change) {
   const TimePoint now = GetNow();
   const pb::Attributes* file = requester.attributes;
   const auto size = file != nullptr && file->fid() == fid ? std::optional(file->size()) : std::nullopt;
-  const std::vector<uint64_t> page_holders = handles_.TakePageHolders(requester.session_id, fid, size);
-  for (const uint64_t session_id : handles_.GetHolders(fid)) {
-    Session* session = FindSession(session_id);
-    if (session == nullptr || session_id == requester.session_id) continue;
-    const bool has_pages = std::ranges::binary_search(page_holders, session_id);
+  const bool is_commit = size && requester.mutation != nullptr && requester.mutation->has_commit_write();
+  std::optional<std::vector<ChangedRange>> ranges;
+  handles_.VisitPageHolders(requester.session_id, fid, size, [&](const HandleTable::PageHolder& holder) {
+    Session* session = FindSession(holder.session_id);
+    if (session == nullptr) return;
+    HandleTable::PageRevocations& sent = holder.revocations;
+    const bool has_pages = holder.has_new_pages || holder.has_old_size;
     if (session->record.client_id() == requester.origin.client_id()) {
       // It gets no revocation for its own change, so it keeps its pages until the next one.
-      if (has_pages) handles_.RecordPageHolder(session_id, fid);
-      continue;
+      if (has_pages) handles_.RecordPageHolder(holder.session_id, fid);
+      return;
     }
-    if (!has_pages && !session->revocations.Contains(handles_.GetPageRevocation(session_id, fid))) continue;
+    if (!has_pages && !session->revocations.Contains(sent.drop_sequence)) {
+      sent.drop_sequence = 0;
+      return;
+    }
+    const bool is_awaited = !session->probes.IsSlow() && !session->IsPollLate(now);
+    if (is_awaited) session->revocations.ExtendWait(now + session_lease_duration_ / 2);
+    // A layout that was read after the earlier revocation needs one with a later sequence.
+    pb::Revocation* message = session->revocations.Extend(is_commit && !holder.has_new_pages ? sent.commit_sequence : 0,
+                                                          now + lease_duration_, is_awaited ? change : nullptr);
     RevocationQueue::Revocation revocation{.lease_expiry = now + lease_duration_};
-    *revocation.message.mutable_lease() = MakeInodeLease(fid, pb::LEASE_LAYOUT);
+    const bool is_new = message == nullptr;
+    if (is_new) message = &revocation.message;
     if (size) {
-      revocation.message.set_file_size(*size);
-      revocation.message.set_data_version(file->data_version());
-      if (requester.mutation != nullptr && handles_.GetWriteMode(session_id, fid) != pb::WRITE_NONE)
-        AddChangedRanges(*requester.mutation, *size, revocation.message);
+      message->set_file_size(*size);
+      message->set_data_version(file->data_version());
     }
-    if (!session->probes.IsSlow() && !session->IsPollLate(now)) {
-      revocation.changes = {change};
-      session->revocations.ExtendWait(now + session_lease_duration_ / 2);
+    if (size && requester.mutation != nullptr && holder.is_writer) {
+      if (!ranges) ranges = ListChangedRanges(*requester.mutation, *size);
+      AddChangedRanges(*ranges, *message);
     }
-    handles_.RecordPageRevocation(session_id, fid, session->revocations.Add(std::move(revocation), now));
+    if (!is_new) return;
+    *message->mutable_lease() = MakeInodeLease(fid, pb::LEASE_LAYOUT);
+    if (is_awaited) revocation.changes = {change};
+    const uint64_t sequence = session->revocations.Add(std::move(revocation), now);
+    sent.commit_sequence = is_commit ? sequence : 0;
+    sent.query_sequence = 0;
+    if (holder.has_new_pages && holder.is_writer) sent.drop_sequence = sequence;
     session->NotifyPendingEvents();
-  }
+  });
 }
 
 pb::WriteMode SessionTable::GetMaxWriteMode(uint64_t session_id, Fid fid) const {
@@ -143,12 +169,17 @@ Task<bool> SessionTable::QueryPages(uint64_t session_id, Fid fid) {
   Session* session = FindSession(session_id);
   if (session == nullptr || session->probes.IsSlow() || session->IsPollLate(now)) co_return false;
   const auto answer = std::make_shared<PendingChange>();
-  RevocationQueue::Revocation query{.lease_expiry = now + lease_duration_, .changes = {answer}};
-  query.message.mutable_lease()->set_fid(fid);
-  query.message.set_is_page_query(true);
   session->revocations.ExtendWait(now + session_lease_duration_ / 2);
-  const uint64_t sequence = session->revocations.Add(std::move(query), now);
-  session->NotifyPendingEvents();
+  HandleTable::PageRevocations* sent = handles_.FindPageRevocations(session_id, fid);
+  uint64_t sequence = sent != nullptr ? sent->query_sequence : 0;
+  if (session->revocations.Extend(sequence, now + lease_duration_, answer) == nullptr) {
+    RevocationQueue::Revocation query{.lease_expiry = now + lease_duration_, .changes = {answer}};
+    query.message.mutable_lease()->set_fid(fid);
+    query.message.set_is_page_query(true);
+    sequence = session->revocations.Add(std::move(query), now);
+    if (sent != nullptr) sent->query_sequence = sequence;
+    session->NotifyPendingEvents();
+  }
   co_await PendingChange::WaitUntilVisible(answer);
   session = FindSession(session_id);
   co_return session != nullptr && !session->revocations.Contains(sequence);
@@ -230,7 +261,7 @@ std::optional<TimePoint> SessionTable::CheckReservations(uint64_t session_id, Fi
   const HandleTable::WriteReservation own = handles_.GetWriteReservation(session_id, fid);
   if (own.number != 0 && (own.number != change.number || own.end == UINT64_MAX)) return std::nullopt;
   const TimePoint now = GetNow();
-  for (const uint64_t holder_id : handles_.GetHolders(fid)) {
+  for (const uint64_t holder_id : handles_.GetReservationHolders(fid)) {
     const HandleTable::WriteReservation held = handles_.GetWriteReservation(holder_id, fid);
     if (held.number == 0 || holder_id == session_id || held.end <= change.begin || change.end <= held.begin) continue;
     const Session* holder = FindSession(holder_id);

@@ -40,5 +40,19 @@ TEST(HandleTableTest, SharingThatAReaderHasOvertakenEndsTheRecall) {
   EXPECT_EQ(handles.FindOtherWriter(kOtherSessionId, kRootFid, pb::WRITE_SOLE), 0);
 }
 
+TEST(HandleTableTest, ChangeVisitsNoneOfThePlainWritersOfASharedFile) {
+  HandleTable handles;
+  for (uint64_t session_id = 1; session_id <= 100; ++session_id) {
+    handles.Open(session_id, kRootFid, 1, pb::WRITE_SOLE);
+    handles.Open(session_id, kRootFid, 2, pb::WRITE_SHARED);
+    handles.ExtendWrite(session_id, kRootFid, {.number = 1});
+    if (session_id != kOtherSessionId) handles.EndWrite(session_id, kRootFid, 1);
+  }
+  EXPECT_EQ(handles.GetReservationHolders(kRootFid), std::vector{kOtherSessionId});
+  handles.VisitPageHolders(kSessionId, kRootFid, 1, [](const HandleTable::PageHolder&) { ADD_FAILURE(); });
+  handles.CloseAll(kOtherSessionId);
+  EXPECT_TRUE(handles.GetReservationHolders(kRootFid).empty());
+}
+
 }  // namespace
 }  // namespace firn::meta

@@ -374,6 +374,84 @@ TEST_F(SessionTableTest, BacklogOfTheGracePeriodResumesGradually) {
   EXPECT_EQ(waiters.GetTaskCount(), 0);
 }
 
+class SharedFileTest : public SessionTableTest {
+ protected:
+  SharedFileTest() {
+    table.GetHandles().Open(kHolder, kFile, 1, pb::WRITE_SHARED);
+    table.GetHandles().RecordPageHolder(kHolder, kFile);
+  }
+
+  std::shared_ptr<PendingChange> Apply(const pb::Mutation& mutation, uint64_t size) {
+    file.set_fid(kFile);
+    file.set_size(size);
+    file.set_data_version(file.data_version() + 1);
+    SessionTable::Requester requester{.session_id = kWriter, .attributes = &file, .mutation = &mutation};
+    requester.origin.set_client_id(kWriter);
+    const pb::Lease layout = MakeInodeLease(kFile, pb::LEASE_LAYOUT);
+    return table.Revoke({&layout, 1}, {}, requester);
+  }
+
+  std::shared_ptr<PendingChange> WriteByte(uint64_t offset) {
+    pb::Mutation mutation;
+    pb::Extent& extent = *mutation.mutable_commit_write()->add_extents();
+    extent.set_offset(offset);
+    extent.set_length(1);
+    return Apply(mutation, std::max(file.size(), offset + 1));
+  }
+
+  pb::Attributes file;
+};
+
+TEST_F(SharedFileTest, CommitsBetweenTwoPollsShareOneRevocationThatCoversThemAll) {
+  std::vector<uint64_t> offsets;
+  const auto start_write = [&](uint64_t offset) {
+    return world.Start(PendingChange::WaitUntilReplyIsSafe(WriteByte(offset)));
+  };
+  std::vector<decltype(start_write(0))> replies(100);
+  for (auto& reply : replies) reply = start_write(offsets.emplace_back(offsets.size() * 37 % 100 * 10));
+  const pb::PollResponse response = Poll(kHolder);
+  ASSERT_EQ(response.revocations_size(), 1);
+  const pb::Revocation& revocation = response.revocations(0);
+  EXPECT_EQ(revocation.file_size(), 991);
+  EXPECT_EQ(revocation.data_version(), 100);
+  for (const uint64_t offset : offsets) {
+    EXPECT_TRUE(std::ranges::any_of(revocation.changed_ranges(), [&](const pb::ByteRange& range) {
+      return range.offset() <= offset && offset < range.offset() + range.length();
+    }));
+  }
+
+  const auto later_reply = start_write(2000);
+  const auto is_sent = [](const auto& reply) { return reply->has_value(); };
+  world.RunFor(1ms);
+  EXPECT_TRUE(std::ranges::none_of(replies, is_sent));
+  Acknowledge(kHolder, revocation.sequence());
+  EXPECT_TRUE(std::ranges::all_of(replies, is_sent));
+  EXPECT_FALSE(is_sent(later_reply));
+  EXPECT_EQ(Poll(kHolder).revocations(0).file_size(), 2001);
+}
+
+TEST_F(SharedFileTest, TruncationAndALaterReadOfTheLayoutEndTheSharing) {
+  pb::Mutation truncation;
+  truncation.mutable_set_attributes()->set_size(0);
+  WriteByte(10);
+  Apply(truncation, 0);
+  WriteByte(20);
+  table.GetHandles().RecordPageHolder(kHolder, kFile);
+  WriteByte(30);
+  EXPECT_EQ(Poll(kHolder).revocations_size(), 4);
+}
+
+TEST_F(SharedFileTest, QueriesBetweenTwoPollsShareOneMessage) {
+  const auto first = world.Start(table.QueryPages(kHolder, kFile));
+  const auto second = world.Start(table.QueryPages(kHolder, kFile));
+  world.RunFor(1ms);
+  const pb::PollResponse response = Poll(kHolder);
+  ASSERT_EQ(response.revocations_size(), 1);
+  EXPECT_FALSE(first->has_value() || second->has_value());
+  Acknowledge(kHolder, response.revocations(0).sequence());
+  EXPECT_TRUE(first->value() && second->value());
+}
+
 TEST_F(SessionTableTest, LateCloseDoesNotUndoALaterOpen) {
   HandleTable& handles = table.GetHandles();
   handles.Open(kHolder, kFile, 5);
