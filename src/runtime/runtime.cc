@@ -16,6 +16,7 @@ namespace firn {
 namespace {
 
 constexpr Duration kLevelCheckTimeout = 1s;
+constexpr Duration kLevelCheckRoundDuration = 400ms;
 
 // There is no shutdown protocol: recovery must handle a crash at any point anyway.
 void ExitOnSignal(int /*signal*/) { _exit(0); }
@@ -40,12 +41,21 @@ Task<> ContactNode(Network& network, NodeId node, LevelSurvey& survey) {
 Task<Status> SurveyLevels(Network& network, const NetworkContext& context) {
   LevelSurvey survey;
   TaskScope calls;
+  std::vector<NodeId> nodes;
   for (const NodeConfig& node : context.config.nodes) {
-    if (node.role == kMetaRole && !node.is_removed && node.id != context.identity.node)
-      calls.Spawn(ContactNode(network, node.id, survey));
+    if (node.role == kMetaRole && !node.is_removed && node.id != context.identity.node) nodes.push_back(node.id);
   }
-  while (survey.pending_count > 0 && !survey.has_answer && context.levels->CheckOwnProgram().ok())
-    co_await survey.call_ended.Wait();
+  const auto is_decided = [&] { return survey.has_answer || !context.levels->CheckOwnProgram().ok(); };
+  // One answer suffices, and thousands of mounts may start at once. So it asks one node, then two, four and so on.
+  const size_t first_index = GetRandom() % std::max<size_t>(nodes.size(), 1);
+  for (size_t count = 0; count < nodes.size() && !is_decided();) {
+    for (const size_t end = std::min(2 * count + 1, nodes.size()); count < end; ++count) {
+      calls.Spawn(ContactNode(network, nodes[(first_index + count) % nodes.size()], survey));
+    }
+    const TimePoint round_end = count < nodes.size() ? GetNow() + kLevelCheckRoundDuration : kNoDeadline;
+    while (survey.pending_count > 0 && !is_decided() && co_await survey.call_ended.Wait(round_end)) {
+    }
+  }
   co_return context.levels->CheckOwnProgram();
 }
 
