@@ -6,7 +6,7 @@
 All timings are from a VM with 32 AMD EPYC cores, Linux 6.18 and one virtio disk (ext4 without a journal, `mq-deadline`), which ran nothing else.
 The load is `client_load mix` with 4 clients and 300 directories, in steps of 2 s, on a new cluster for each variant. A temporary build
 had a switch for each change, and summed the steps. Latencies are in us. CPU time is that of the three metadata nodes, in us for each operation.
-A cell is one run unless it lists several. Runs in which the host took the cores away are left out.
+Later builds also make fewer requests, so compare within a row. A cell is one run unless it lists several. Runs in which the host took the cores away are left out.
 
 ## The trace
 
@@ -14,7 +14,7 @@ Means at 15,000 operations a second before any change, with sleeping threads:
 
 | Step | Threads woken | us |
 | --- | --- | --- |
-| Client to leader and back, with both ends' work | 2 | 325 |
+| Client to leader and back, with both ends' work | 2 | about 325, by subtraction |
 | Leader to the follower's reactor | 1 | 142 |
 | Waiting for the log's write in progress | 0 or 1 | about 200, by inference |
 | Write and `fdatasync` | 2: after the write, and after the cache flush | 315 |
@@ -63,11 +63,17 @@ io_uring was not tried: many containers forbid it, and a synchronous direct writ
 | Instead, a direct write and then an asynchronous `fdatasync` | 30,000/s, polling | 853 | | No |
 | Instead, a buffered write and an asynchronous `fdatasync` | | 820 | | No |
 | The fast path, below; four loops for each node | 30,000/s, polling | 743; 804 | 411; 357, polling included | Yes |
-| | The same with blocking writes | 961; 1,061 | 374; 317 | |
+| | A loop for each shard | 758; 743 | 560; 362 | |
+| | The same, asleep | 1,294; 1,243 | 257; 223 | |
+| | Four loops, with blocking writes | 961; 1,061 | 374; 317 | |
 | The metadata loops have no output threads | 30,000/s, polling | 820; 714 | 405; 375 | Yes |
 | | 56,000/s, polling | 1,149; 1,104, and a p99 of 18,015; 9,945 | 284; 227 | |
 | A loop for each shard, not four for each node | 30,000/s, polling | 804; 714 | 357; 375 | Unchanged: each keeps its default |
 | | 56,000/s, polling | 1,172; 1,104 | 211; 227 | |
+| A new segment's zeros go to the disk 64 KiB at a time | 56,000/s for 5 s, polling | A p99 of 5,600; 4,244. Writes of over 4 ms: at least 7; none seen | | Yes |
+| Huge pages for the heap | 30,000/s, asleep | 1,243; 1,219 | 223; 221 | No |
+| Huge pages for the code | | 1,243; 1,219 | 223; 223 | No |
+| 64 `PAUSE` instructions between polls | 30,000/s, polling | 743; 714 | | No: within the noise |
 | The next write starts before the acknowledgements leave | | 758; 804 and 728 | | No |
 
 Three wrong guesses:
@@ -106,3 +112,27 @@ Each process knew only its own threads, so 32 mounts filled the machine.
 
 - A thread polls only while its average wait is under 500 us, not 1 ms.
 - It reads the machine's number of runnable threads every 2 ms. A server's thread stops at 80% of the cores, and any other at 50%, so mounts give way first. These two limits are reasoned, not tuned.
+
+## The result against the floor
+
+A loop for each shard, default polling:
+
+| Operations/s | Stat p50 | Create p50 | Create p99 | A write | Commit, mean | CPU time |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1,000, so that all threads sleep | 245 | 1,061 | 2,000 | 330 | 1,475 | 1,008 |
+| 30,000 | 105 | 743 | 3,347 | 266 | 680 | 362, and 223 without polling |
+| 56,000 | 149 | 924 | 4,244 | 281 | 808 | 233 |
+
+With three logs on this disk the floor of a commit is about 1.5 writes, or 400 us, and the result is 1.7 times that. The aims of 1.5 times a lone commit of 117 us,
+of 60 us for a lookup, and of 120 us of CPU time **are missed.** What stands in the way:
+
+- **The shared disk:** a write and the wait for the previous one are about 420 of the 680 us.
+- **A flat profile.** Of the metadata nodes' time without polling, on a loaded machine, over a quarter is sockets and wakeups, 18% the application of entries on three replicas, and 7% TLS.
+  No function has over 5%. The leader's time for each operation in one saturated directory was not measured again, and none of these changes aims at it.
+- **Of a mount's loop,** TLS is 3.5%, the allocator 3.5% and the clock 2%, so the runtime has little to give there.
+
+## The tail
+
+- A metadata node that was killed at 45,000 and at 24,000 operations a second cost a slowest call of 680 and 661 ms. No call failed, and the next second had the full rate.
+- At 56,000/s some reactor has a turn of 5 to 7 ms about twelve times a second. No function runs that long in the profile. A store's write-back may take the reactor's core until the next tick; that is not confirmed.
+- No stall near 1 s occurred with library clients, and none came from RocksDB. These steps are short and the stores small. The restore's share of the disk was not measured again.

@@ -1,4 +1,4 @@
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "raft/core.h"
 #include "raft/methods.h"
@@ -77,6 +77,34 @@ TEST_F(AppendFastPathTest, EntriesWithoutHeartbeatsKeepTheLeader) {
     EXPECT_NE(cluster_.FindLeader(1), 0);
   }
   EXPECT_EQ(cluster_.GetHistory(1).leaders_by_term.size(), term_count);
+}
+
+// The request extends the follower's log, but a copy from a later term arrives just before it.
+TEST_F(AppendFastPathTest, NoRequestIsAcknowledgedInAnEndedTerm) {
+  std::optional<pb::RaftMessage> request;
+  SetFilter([&](const sim::Message& message, const pb::RaftMessage& body) {
+    if (message.reactor_key == kLogReactorKey) request = body;
+    return message.reactor_key != kLogReactorKey;
+  });
+  cluster_.Propose(1);
+  ASSERT_TRUE(world_.RunUntil([&] { return request.has_value(); }, kHeartbeatInterval));
+  const NodeId leader = cluster_.FindLeader(1);
+  std::vector<uint64_t> acknowledged_terms;
+  SetFilter([&](const sim::Message& /*message*/, const pb::RaftMessage& body) {
+    if (body.append_response().durable_index() > request->append_request().previous_index())
+      acknowledged_terms.push_back(body.term());
+    return !body.has_append_response();
+  });
+
+  pb::RaftMessageBatch batch;
+  *batch.add_messages() = *request;
+  *batch.add_messages() = *request;
+  batch.mutable_messages(0)->set_term(request->term() + 1);
+  sim::Process& sender = cluster_.GetNode(leader);
+  sender.Invoke(
+      [&] { sender.GetNetwork().Send({leader % 3 + 1, kLogReactorKey}, methods::kDeliverRaftMessages.id, batch); });
+  world_.RunFor(kHeartbeatInterval / 2);
+  EXPECT_THAT(acknowledged_terms, testing::ElementsAre(request->term() + 1));
 }
 
 }  // namespace
