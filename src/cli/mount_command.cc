@@ -33,6 +33,7 @@ struct MountArguments {
   ClusterFiles files;
   std::string mount_point;
   bool cache_file_names = false;
+  bool allows_outdated_directory_times = false;
   bool invalidates_only_times = true;
   bool refuses_restores = false;
   bool keeps_access_times = false;
@@ -75,6 +76,7 @@ ExitStatus RunMountCommand(const MountArguments& arguments) {
                                 .mount_point = mount_point,
                                 .client = client,
                                 .cache_file_names = arguments.cache_file_names,
+                                .allows_outdated_directory_times = arguments.allows_outdated_directory_times,
                                 .invalidates_only_times = arguments.invalidates_only_times,
                                 .request_observer = *exporter ? &(*exporter)->AddLoop() : nullptr,
                                 .create_ioctl_handler = CreateControlHandler,
@@ -92,6 +94,10 @@ void AddMountCommand(CLI::App& app, ExitStatus& exit_status) {
                    "Do not spread the directories of a parallel job over the shards");
   command.add_flag("--cache-file-names", arguments->cache_file_names,
                    "Faster repeated stat; an unlink or rename on another mount may wait up to 1 s");
+  command
+      .add_flag("--outdated-directory-times", arguments->allows_outdated_directory_times,
+                "Faster calls in busy directories, whose times and link count may then be 1 s old")
+      ->envname("FIRN_OUTDATED_DIRECTORY_TIMES");
   // For tests and measurements of the path that older kernels take.
   command.add_option("--invalidate-only-times", arguments->invalidates_only_times)
       ->envname("FIRN_INVALIDATE_ONLY_TIMES")

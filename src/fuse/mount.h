@@ -22,6 +22,10 @@ struct MountOptions {
   bool cache_file_names = false;
 
   // Optional. It must outlive RunMount.
+  // stat may show the times and the link count of a busy directory from up to 1 s ago. On Linux 6.18 that saves the
+  // main job a third of its FUSE requests. Off, because programs take an equal mtime for an unchanged directory. Turn
+  // it on for hosts without such programs; see journal/path-walks.md.
+  bool allows_outdated_directory_times = false;
   // False gives any kernel the request counts of Linux 6.18; see DirectoryTimes.
   bool invalidates_only_times = true;
   RequestObserver* request_observer = nullptr;

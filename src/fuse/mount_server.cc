@@ -20,6 +20,8 @@ MountServer::MountServer(MountOptions& options, Network& network, fuse_session* 
   dispatcher_.inode_locks = &inode_locks_;
   dispatcher_.lock_queues = &lock_queues_;
   dispatcher_.on_initialized = [this] { startup_.Spawn(FinishStartup()); };
+  if (options.allows_outdated_directory_times) kernel_cache_.GetDirectoryTimes().AllowOutdatedTimes();
+  kernel_cache_.SetPermissionsExpirySource(std::bind_front(&Client::GetPermissionsExpiry, &client_));
   kernel_cache_.SetNameChecker(std::bind_front(&MountServer::CheckName, this));
   if (options.create_ioctl_handler) ioctl_handler_ = options.create_ioctl_handler(client_, network, options.config);
   network_.SetAgeSource([this] { return lock_queues_.GetBacklogAge(); });

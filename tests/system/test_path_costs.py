@@ -35,10 +35,10 @@ parametrize_kernel = pytest.mark.parametrize("invalidates_only_times", [True, Fa
 class MeteredMount:
     """Restarts the second mount of `cluster`, which thus has empty caches."""
 
-    def __init__(self, cluster, invalidates_only_times=True):
+    def __init__(self, cluster, invalidates_only_times=True, **variables):
         process, self.address = cluster.get_process("mount-1"), find_free_address()
         cluster.kill(process)
-        variables = {"FIRN_METRICS_ADDRESS": self.address, "FIRN_INVALIDATE_ONLY_TIMES": str(invalidates_only_times)}
+        variables |= {"FIRN_METRICS_ADDRESS": self.address, "FIRN_INVALIDATE_ONLY_TIMES": str(invalidates_only_times)}
         cluster.start(process, env=os.environ | variables)
         self.path = cluster.mounts[1]
         self.keeps_permissions = "will cost two more requests" not in str(cluster.read_logs())
@@ -210,6 +210,26 @@ def test_status_of_a_busy_directory_is_current(cluster, invalidates_only_times):
         else:
             ((directory, other_directory)[index // len(STATX_FIELDS) % 2] / str(index)).mkdir()
         assert read_field(directory, field) == read_field(other_directory, field), field
+
+
+def test_outdated_directory_times_save_requests_and_last_at_most_a_second(cluster):
+    create_tree(cluster.mounts[0])
+    mount = MeteredMount(cluster, invalidates_only_times=False, FIRN_OUTDATED_DIRECTORY_TIMES="1")
+    directory, other_directory = mount.path / PATH, cluster.mounts[0] / PATH
+
+    def has_no_checks():
+        with mount.count_costs() as costs:
+            make_directory_busy(directory, other_directory)
+        return costs["GETATTR"] == 0
+
+    wait_until(has_no_checks, "lookups without a permission check")
+    end_time = time.monotonic() + 1
+    while time.monotonic() < end_time:
+        stat_absent_name(directory, 0)
+    assert directory.stat().st_mtime_ns == other_directory.stat().st_mtime_ns
+    make_directory_busy(directory, other_directory)
+    other_directory.chmod(0o700)
+    assert not GROUP_MEMBER.call(os.access, directory, os.X_OK)
 
 
 @parametrize_kernel

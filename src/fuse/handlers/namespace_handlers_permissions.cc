@@ -64,22 +64,42 @@ Task<Result<InodeInfo>> NamespaceHandlers::ReadDirectoryAttributes(Request& requ
     }
     const pb::Attributes* leased = client_.FindLeasedPermissions(fid);
     Result<pb::Attributes> permissions = leased != nullptr ? *leased : pb::Attributes();
-    if (leased == nullptr || kernel_cache_.GetDirectoryTimes().ShouldRequestLease(node)) {
+    DirectoryTimes& times = kernel_cache_.GetDirectoryTimes();
+    if (leased == nullptr || (times.GetOutdatedTimesExpiry(node) <= GetNow() && times.ShouldRequestLease(node))) {
+      const TimePoint request_time = GetNow();
       permissions = co_await client_.FetchPermissions(request.GetCaller(), fid);
       FIRN_CO_RETURN_IF_ERROR(permissions);
+      // The cache lacks a response that a revocation has overtaken.
+      leased = client_.FindLeasedPermissions(fid);
+      if (leased != nullptr && leased->ctime() == permissions->ctime()) times.RecordResponse(node, request_time);
     }
+    if (std::optional<InodeInfo> inode = FindOutdatedDirectory(node)) co_return std::move(*inode);
     if (!client_.HasLeasedAttributes(fid) && GetLocationExpiry(node) > GetNow() &&
         co_await check_detector_.IsPermissionCheck(request.GetThread()) && GetLocationExpiry(node) > GetNow()) {
-      // Older attributes can have another parent, and those from a lookup in the directory have no link count.
-      if (node != kRootFid) permissions->set_parent(nodes_.GetFid(nodes_.FindLocation(node)->first));
-      permissions->set_link_count(std::max<uint32_t>(permissions->link_count(), 1));
-      co_return InodeInfo{.attributes = std::move(*permissions)};
+      co_return InodeInfo{.attributes = CompleteDirectory(node, std::move(*permissions))};
     }
     KeepDeadline(request, deadline);
   }
   Result<InodeInfo> inode = co_await client_.GetAttributes(request.GetCaller(), fid);
   if (inode.ok() && (node == kRootFid || nodes_.FindKey(node))) inode->name_expiry = GetLocationExpiry(node);
   co_return inode;
+}
+
+std::optional<InodeInfo> NamespaceHandlers::FindOutdatedDirectory(Node node) {
+  const TimePoint times_expiry = kernel_cache_.GetDirectoryTimes().GetOutdatedTimesExpiry(node);
+  if (times_expiry <= GetNow() || (node != kRootFid && !nodes_.FindKey(node))) return std::nullopt;
+  const Fid fid = nodes_.GetFid(node);
+  const TimePoint expiry = std::min({times_expiry, client_.GetPermissionsExpiry(fid), GetLocationExpiry(node)});
+  const pb::Attributes* permissions = client_.FindLeasedPermissions(fid);
+  if (permissions == nullptr || expiry <= GetNow()) return std::nullopt;
+  return InodeInfo{CompleteDirectory(node, *permissions), expiry, expiry};
+}
+
+// Older attributes can have another parent, and those from a lookup in the directory have no link count.
+pb::Attributes NamespaceHandlers::CompleteDirectory(Node node, pb::Attributes permissions) const {
+  if (node != kRootFid) permissions.set_parent(nodes_.GetFid(nodes_.FindLocation(node)->first));
+  permissions.set_link_count(std::max<uint32_t>(permissions.link_count(), 1));
+  return permissions;
 }
 
 TimePoint NamespaceHandlers::GetLocationExpiry(Node node) const {

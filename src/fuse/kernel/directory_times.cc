@@ -16,6 +16,8 @@ constexpr uint32_t kMinLeasedLookupCount = 16;
 constexpr uint32_t kMinCheckCount = 8;
 constexpr uint32_t kMaxCheckCount = 256;
 
+constexpr Duration kMaxOutdatedDuration = 900ms;
+
 // The holder of the lock may be a change that waits for the acknowledgement of this revocation.
 constexpr Duration kLockTimeout = 1ms;
 
@@ -36,6 +38,15 @@ void DirectoryTimes::RecordLookup(const EntryKey& key) {
   directory.last_name = key.second;
 }
 
+TimePoint DirectoryTimes::GetOutdatedTimesExpiry(Fid directory) {
+  const Directory* state = allows_outdated_times_ ? directories_.Find(directory) : nullptr;
+  return state != nullptr ? state->response_expiry : TimePoint();
+}
+
+void DirectoryTimes::RecordResponse(Fid directory, TimePoint request_time) {
+  if (allows_outdated_times_) directories_.Update(directory).response_expiry = request_time + kMaxOutdatedDuration;
+}
+
 bool DirectoryTimes::ShouldRequestLease(Fid directory) {
   const TimePoint now = GetNow();
   Directory& state = directories_.Update(directory);
@@ -45,7 +56,7 @@ bool DirectoryTimes::ShouldRequestLease(Fid directory) {
     state.max_check_count = std::clamp(was_useful ? 0 : 2 * state.max_check_count, kMinCheckCount, kMaxCheckCount);
   }
   const bool is_busy = state.lookup_count + state.previous_lookup_count >= kMinBusyLookupCount;
-  const bool is_due = is_busy && can_invalidate_
+  const bool is_due = is_busy && (can_invalidate_ || allows_outdated_times_)
                           ? now >= state.request_time + std::max(state.request_interval, kMinRequestInterval)
                           : state.check_count > state.max_check_count;
   if (!is_due) return false;
@@ -56,6 +67,7 @@ bool DirectoryTimes::ShouldRequestLease(Fid directory) {
 
 // The kernel treats the expiry of any dentry as a change of its parent.
 Task<bool> DirectoryTimes::InvalidateTimes(Fid directory) {
+  if (allows_outdated_times_) co_return true;
   Directory* state = can_invalidate_ ? directories_.Find(directory) : nullptr;
   if (state == nullptr || state->last_name.empty()) co_return false;
   const int error_number = co_await notifier_.ExpireEntry(directory, state->last_name, GetNow() + kLockTimeout);

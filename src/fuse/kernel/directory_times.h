@@ -18,13 +18,24 @@ class DirectoryTimes {
   // For a kernel that keeps a directory's permissions valid when one of its names changes or expires.
   void EnableInvalidation() { can_invalidate_ = true; }
 
+  // Lets the kernel keep the times of a busy directory for up to 1 s after a change; see MountOptions.
+  void AllowOutdatedTimes() { allows_outdated_times_ = true; }
+
+  // Until when the kernel may have the times from the last response for `directory`, although they may have
+  // changed. In the past unless outdated times are allowed.
+  TimePoint GetOutdatedTimesExpiry(Fid directory);
+
   void RecordLookup(const EntryKey& key);
 
   // For a GETATTR of `directory` while only its permissions are leased. The caller must then send that request.
   bool ShouldRequestLease(Fid directory);
 
+  // The client has cached the attributes of `directory` from a request.
+  void RecordResponse(Fid directory, TimePoint request_time);
+
   // Invalidates the times, size and link count of `directory`. A reply that the kernel has yet to process undoes that.
-  // Returns false if it is impossible or would have to wait for the directory's lock.
+  // Returns false if it is impossible or would have to wait for the directory's lock. Does nothing if outdated times
+  // are allowed.
   Task<bool> InvalidateTimes(Fid directory);
 
  private:
@@ -40,6 +51,7 @@ class DirectoryTimes {
     uint32_t check_count = 0;
     uint32_t unchecked_lookup_count = 0;  // Before the first of these checks.
     TimePoint request_time;
+    TimePoint response_expiry;
     // These double after each lease that was not worth its requests.
     uint32_t max_check_count = 0;
     Duration request_interval{};
@@ -49,6 +61,7 @@ class DirectoryTimes {
 
   KernelNotifier& notifier_;
   bool can_invalidate_ = false;
+  bool allows_outdated_times_ = false;
   ExpiringMap<Node, Directory> directories_{kMaxDirectoryCount, kRetention};
 };
 

@@ -52,9 +52,16 @@ Task<> DirectoryUses::ExtendSlowEntries() {
   const auto is_ending = [now](const Use& use) {
     return use.working_directory && use.last_thread != 0 && use.last_entry_time + kMaxEntryDelay < now;
   };
+  absl::flat_hash_map<pid_t, TimePoint> latest_entry_times;
+  for (const auto& [node, use] : uses_) {
+    TimePoint& time = latest_entry_times[use.last_thread];
+    time = std::max(time, use.last_entry_time);
+  }
+  // A thread that has run after the kernel's timeout can no longer enter the directory without a request.
   absl::flat_hash_set<pid_t> threads;
   for (const auto& [node, use] : uses_) {
-    if (is_ending(use)) threads.insert(use.last_thread);
+    if (is_ending(use) && latest_entry_times[use.last_thread] < use.last_entry_time + kMaxEntryDelay)
+      threads.insert(use.last_thread);
   }
   if (!threads.empty()) threads = co_await FindThreadsInChdir(std::move(threads));
   for (auto& [node, use] : uses_) {

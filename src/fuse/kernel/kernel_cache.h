@@ -75,9 +75,11 @@ class KernelCache final : public CacheObserver {
   // `checker` renews the leases on a name, and returns false if it no longer has `fid`.
   using NameChecker = Function<Task<bool>(Fid parent, std::string name, Fid fid)>;
   void SetNameChecker(NameChecker checker) { name_checker_ = std::move(checker); }
-  // Runs that checker in the background, unless it is running for `fid`.
+  // `source` returns the end of the lease on the permissions of an inode.
+  void SetPermissionsExpirySource(Function<TimePoint(Fid)> source) { get_permissions_expiry_ = std::move(source); }
+  // Runs the NameChecker in the background, unless it is running for `fid`.
   void StartNameRenewal(const EntryKey& key, Fid fid);
-  // Ends all tasks, which may be using that checker.
+  // Ends all tasks, which may be using those functions.
   void CancelTasks() { tasks_.CancelAll(); }
 
   // Each returns the timeout in seconds for a reply, which must be sent without suspending.
@@ -230,6 +232,7 @@ class KernelCache final : public CacheObserver {
   std::deque<RevokedEntry> revoked_entries_;
   std::list<NameObserver::Callback> name_callbacks_;
   NameChecker name_checker_;
+  Function<TimePoint(Fid)> get_permissions_expiry_;
   absl::flat_hash_set<Fid> renewed_directories_;
   std::weak_ptr<Reply> last_reply_;
   Submounts submounts_;

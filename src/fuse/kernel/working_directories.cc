@@ -18,7 +18,9 @@ namespace {
 
 WorkingDirectories ExamineProcesses(dev_t mount_device, const WorkingDirectories& candidates) {
   WorkingDirectories directories;
+  absl::flat_hash_set<pid_t> examined_threads;
   const auto examine_thread = [&](pid_t thread) {
+    if (!examined_threads.insert(thread).second) return;
     const std::filesystem::path link = fmt::format("/proc/{}/cwd", thread);
     const Node node = GetDevice(link) == mount_device ? GetNodeOfPath(link) : 0;
     if (!candidates.contains(node) || directories.contains(node)) return;
