@@ -14,6 +14,7 @@
 #include "runtime/log_writer.h"
 #include "runtime/rocksdb_store.h"
 #include "runtime/worker_pool.h"
+#include "runtime/write_back.h"
 
 namespace firn {
 namespace {
@@ -139,7 +140,11 @@ class LocalFile final : public File {
   }
 
   Task<Status> Write(uint64_t offset, std::string data) override {
-    return pools_.bulk.Run([file = file_, offset, data = std::move(data)] { return file->Write(offset, data); });
+    return pools_.bulk.Run([file = file_, offset, data = std::move(data)] {
+      Status status = file->Write(offset, data);
+      StartWriteBack(file->descriptor.Get(), offset, data.size());
+      return status;
+    });
   }
 
   Task<Status> Sync() override {
