@@ -36,9 +36,10 @@ class FsckContext {
 
   // Retries for a few seconds, so that a lost message or a restart does not fail the run.
   template <typename Request, typename Response>
-  Task<Result<Response>> CallStorageNode(NodeId node, Method<Request, Response> method, Request request) {
+  Task<Result<Response>> CallStorageNode(NodeId node, Method<Request, Response> method, Request request,
+                                         bool is_slow = false) {
     const TimePoint deadline = GetNow() + kNodeRetryDuration;
-    const Duration timeout = options_.verify_content ? kVerificationTimeout : kAttemptTimeout;
+    const Duration timeout = is_slow || options_.verify_content ? kVerificationTimeout : kAttemptTimeout;
     while (true) {
       Result<Response> response = co_await CallNode(network_, {node, 0}, method, request, timeout);
       if (response.ok() || GetNow() >= deadline) co_return response;

@@ -1,9 +1,12 @@
 // The requests behind the two kinds of Inventory.
+#include <span>
+
 #include "admin/storage_check.h"
 #include "archive/archive_methods.h"
 #include "archive/imported_volume.h"
 #include "cluster/cluster_map.h"
 #include "cluster/meta_methods.h"
+#include "common/escape.h"
 #include "data/data_methods.h"
 
 namespace firn {
@@ -105,8 +108,9 @@ class ObjectInventory : public Inventory {
     if (!checked_nodes_.contains(node)) FIRN_CO_RETURN_IF_ERROR(co_await CheckVolumes(node));
     pb::ListCopiesRequest request;
     if (after != ItemId()) *request.mutable_after() = ToObjectId(after);
-    const auto response = co_await context_.CallStorageNode(node, methods::kListCopies, request);
+    auto response = co_await context_.CallStorageNode(node, methods::kListCopies, request);
     FIRN_CO_RETURN_IF_ERROR(response);
+    FIRN_CO_RETURN_IF_ERROR(co_await CheckSiteObjects(node, *response));
     std::vector<StorageItem> items;
     for (const auto& copy : response->copies()) {
       items.push_back({.id = ToItemId(copy.id()),
@@ -135,9 +139,40 @@ class ObjectInventory : public Inventory {
     }
   }
 
+  // The node looks at a site object only for a restore. Marks those of `page` as bad that are absent or of another
+  // size, but only once another one has shown that the store is the right one.
+  Task<Status> CheckSiteObjects(NodeId node, pb::ListCopiesResponse& page) {
+    std::vector<pb::ListCopiesResponse::Copy*> copies;
+    for (auto& copy : *page.mutable_copies()) {
+      if (copy.location().has_site_object() && copy.size() > 0 && !copy.is_bad()) copies.push_back(&copy);
+    }
+    for (size_t begin = 0; begin < copies.size(); begin += kKeysPerRequest) {
+      const auto batch = std::span(copies).subspan(begin, std::min(kKeysPerRequest, copies.size() - begin));
+      pb::SiteObjectSizesRequest request;
+      for (const auto* copy : batch) request.add_keys(copy->location().site_object().key());
+      const auto response =
+          co_await context_.CallStorageNode(node, methods::kGetSiteObjectSizes, request, /*is_slow=*/true);
+      if (!response.ok())
+        context_.AddError(fmt::format("cannot look up imported objects: {}", response.status().message()));
+      FIRN_CO_RETURN_IF_ERROR(response);
+      for (int index = 0; auto* copy : batch) {
+        copy->set_is_bad(index >= response->sizes_size() || response->sizes(index++).size() != copy->size());
+        if (!copy->is_bad()) nodes_with_site_objects_.insert(node);
+      }
+    }
+    if (copies.empty() || nodes_with_site_objects_.contains(node)) co_return Status();
+    context_.AddError(fmt::format(
+        "the imported object {} is absent or has another size, and no other shows that the store is the right one",
+        EscapeName(copies.front()->location().site_object().key())));
+    co_return pb::UNAVAILABLE;
+  }
+
+  static constexpr size_t kKeysPerRequest = 256;
+
   FsckContext& context_;
   const uint64_t request_id_ = GetRandom();
   std::set<NodeId> checked_nodes_;
+  std::set<NodeId> nodes_with_site_objects_;
 };
 
 }  // namespace
