@@ -22,6 +22,7 @@ import sys
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -48,6 +49,14 @@ def measure_seconds(function: Callable[[], object]) -> float:
     start_time = time.monotonic()
     function()
     return time.monotonic() - start_time
+
+
+def run_step(name: str, function: Callable[[], object]) -> float:
+    """Prints the step's name before it starts, and then its duration, which it also returns."""
+    print(f"{name}: ", end="", flush=True)
+    seconds = measure_seconds(function)
+    print(f"{seconds:.2f} s", flush=True)
+    return seconds
 
 
 @contextlib.contextmanager
@@ -137,20 +146,24 @@ class FirnCluster:
 
     def time_step(self, name: str, function: Callable[[], object]) -> float:
         before = self.get_cpu_seconds()
-        seconds = measure_seconds(function)
+        seconds = run_step(f"firn {name}", function)
         cpu_seconds = {role: round(total - before[role], 1) for role, total in self.get_cpu_seconds().items()}
-        print(f"firn {name}: {seconds:.2f} s; CPU seconds {cpu_seconds}", flush=True)
+        print(f"  CPU seconds {cpu_seconds}", flush=True)
         return seconds
 
     def time_round_trip(self, tree: Path) -> tuple[float, float]:
         def archive() -> None:
-            print(f"spooled after {measure_seconds(lambda: self.run('hsm', 'archive', '-r', '--wait', tree)):.2f} s")
+            seconds = measure_seconds(lambda: self.run("hsm", "archive", "-r", "--wait", tree))
+            print(f"spooled after {seconds:.2f} s, stored after ", end="", flush=True)
             wait_until(lambda: self.get_archive_status()["spooled_bytes"] == 0)
 
         archive_seconds = self.time_step("archive", archive)
-        self.run("hsm", "release", "-r", tree)
-        wait_until(lambda: self.get_archive_status()["cached_bytes"] == 0)
-        return archive_seconds, self.time_step("restore", lambda: self.run("hsm", "restore", "-r", "--wait", tree))
+        run_step("release", lambda: self.run("hsm", "release", "-r", tree))
+        run_step("eviction", lambda: wait_until(lambda: self.get_archive_status()["cached_bytes"] == 0))
+        return archive_seconds, self.time_restore("restore", tree)
+
+    def time_restore(self, name: str, tree: Path) -> float:
+        return self.time_step(name, lambda: self.run("hsm", "restore", "-r", "--wait", tree))
 
 
 @contextlib.contextmanager
@@ -171,22 +184,31 @@ def compare_programs(options: argparse.Namespace, name: str, file_count: int, fi
     """Returns a line with the rates, in MiB/s for large files and otherwise in files/s."""
     source, target = options.directory / "source", options.directory / "target"
     paths = list_paths(file_count)
-    create_files(source, paths, file_size)
+    run_step("create files", lambda: create_files(source, paths, file_size))
+    # Neither program should compete with the write-back of an earlier step.
+    sync_files = partial(run_step, "sync", partial(run_command, "sync", "--file-system", options.directory))
+    sync_files()
     rclone_paths = paths[: options.rclone_files]
     (path_list := options.directory / "paths").write_text("\n".join(rclone_paths))
     with run_minio(options.programs, options.directory) as (endpoint, run_rclone):
         flags = ("--transfers", options.transfers, "--checkers", options.transfers, "--no-check-dest")
         rclone_seconds = [
-            measure_seconds(lambda: run_rclone("copy", *flags, "--files-from-raw", path_list, source, "s3:rclone")),
-            measure_seconds(lambda: run_rclone("copy", *flags, "s3:rclone", target)),
+            run_step(
+                "rclone up", partial(run_rclone, "copy", *flags, "--files-from-raw", path_list, source, "s3:rclone")
+            ),
+            run_step("rclone down", partial(run_rclone, "copy", *flags, "s3:rclone", target)),
         ]
-        compare_files(source, target, rclone_paths)
+        sync_files()
+        run_step("compare", lambda: compare_files(source, target, rclone_paths))
         shutil.rmtree(target)
         with run_cluster(options, endpoint) as cluster:
-            copy_tree(source, cluster.mount / "tree")
+            run_step("copy to the mount", lambda: copy_tree(source, cluster.mount / "tree"))
             firn_seconds = cluster.time_round_trip(cluster.mount / "tree")
             peak_mib = cluster.get_archive_peak_mib()
-            compare_files(source, cluster.mount / "tree", paths)
+            run_step("compare", lambda: compare_files(source, cluster.mount / "tree", paths))
+            if name == "large":  # What a restore would take if its recall took no time.
+                cluster.run("hsm", "release", "-r", cluster.mount / "tree")
+                cluster.time_restore("restore of the cached volumes", cluster.mount / "tree")
     scale, unit = (file_size / MIB, "MiB/s") if name == "large" else (1, "files/s")
     results = []
     for step, firn_time, rclone_time in zip(("archive", "restore"), firn_seconds, rclone_seconds, strict=True):
@@ -200,7 +222,7 @@ def main() -> None:
     parser.add_argument("directory", type=Path, help="must not exist; removed at the end")
     parser.add_argument("--programs", type=Path, required=True, help="the directory with minio and rclone")
     parser.add_argument("--firn", type=Path, default=Path(__file__).resolve().parents[1] / "build/bin/firn")
-    parser.add_argument("--large-files", type=int, default=16)
+    parser.add_argument("--large-files", type=int, default=8)
     parser.add_argument("--large-mib", type=int, default=256, help="the size of a large file")
     parser.add_argument("--small-files", type=int, default=100_000, help="of 4 KiB each")
     parser.add_argument("--rclone-files", type=int, default=100_000, help="rclone copies at most this many")
