@@ -1,16 +1,23 @@
 #include "archive/volume_format.h"
 
 #include <algorithm>
+#include <deque>
 
 #include "common/checksum.h"
 #include "common/coding.h"
 #include "common/limits.h"
+#include "io/future.h"
+#include "io/task_scope.h"
 
 namespace firn {
 namespace {
 
 constexpr std::string_view kMagic = "FCPY";
 constexpr uint64_t kScanBufferSize = 4 * kMiB;
+constexpr uint64_t kReadAheadSize = 2 * kMiB;
+constexpr size_t kMaxReadAheadCount = 3;
+
+Task<> StoreRead(Task<Result<std::string>> read, Future<Result<std::string>> output) { output.Set(co_await read); }
 
 bool IsKnownVersion(uint32_t version) { return version == kVolumeFormatVersion || version == kSparseCopyFormatVersion; }
 
@@ -93,7 +100,25 @@ Task<Result<uint64_t>> VolumeScanner::FindHeader(uint64_t offset) {
 Task<Result<uint64_t>> VolumeScanner::ComputeChecksum(const pb::CopyRecord& record) {
   FileChecksum checksum;
   const uint64_t content_end = GetContentOffset(record) + record.size();
+  // The reads that lie wholly in the content overlap each other and the hashing. The buffer has the bytes around them.
+  std::deque<Future<Result<std::string>>> pieces;
+  TaskScope reads;
   for (uint64_t position = GetContentOffset(record); position < content_end;) {
+    const bool is_buffered = position >= buffer_offset_ && position < buffer_offset_ + buffer_.size();
+    for (uint64_t offset = position + pieces.size() * kReadAheadSize;
+         !is_buffered && pieces.size() < kMaxReadAheadCount &&
+         offset + kScanBufferSize < std::min(content_end, end_offset_);
+         offset += kReadAheadSize) {
+      reads.Spawn(StoreRead(read_(offset, kReadAheadSize), pieces.emplace_back()));
+    }
+    if (!pieces.empty()) {
+      const Result<std::string> piece = co_await pieces.front().Take();
+      FIRN_CO_RETURN_IF_ERROR(piece);
+      pieces.pop_front();
+      checksum.Update(*piece);
+      position += kReadAheadSize;
+      continue;
+    }
     const Result<std::string_view> bytes = co_await ReadBuffered(position, 1);
     FIRN_CO_RETURN_IF_ERROR(bytes);
     if (bytes->empty()) co_return Status(pb::CORRUPTED, "the volume ends within the copy", kIncompleteCopy);

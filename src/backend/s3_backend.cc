@@ -1,16 +1,13 @@
 #include "backend/s3_backend.h"
 
 #include <fcntl.h>
-#include <unistd.h>
-
-#include <tuple>
 
 #include <absl/strings/numbers.h>
-#include <boost/property_tree/xml_parser.hpp>
 
 #include "archive/task_limits.h"
 #include "backend/s3_client.h"
 #include "backend/s3_credentials.h"
+#include "backend/s3_uploader.h"
 #include "common/checksum.h"
 #include "common/escape.h"
 #include "runtime/local_file.h"
@@ -18,63 +15,10 @@
 namespace firn {
 namespace {
 
-constexpr uint64_t kMaxPartCount = 10000;
 constexpr int kRestoreDays = 2;  // The node's disk may have no space for the volume when it becomes readable.
 constexpr Duration kFirstRecallPollDelay = 500ms;
 constexpr Duration kMaxRecallPollDelay = 5min;
 constexpr std::string_view kMd5OfNothing = "1B2M2Y8AsgTpgAmY7PhCfg==";
-
-// The object's absence is only RemoteStore's to conclude, so no local error may look like it.
-Result<UniqueDescriptor> OpenTransferFile(const std::filesystem::path& path, int flags) {
-  Result<UniqueDescriptor> file = OpenLocalFile(path, flags);
-  return file.ok() ? std::move(file) : Status(pb::IO_ERROR, file.status().message());
-}
-
-Status PutParts(const S3Client& client, const S3Request& whole, const std::string& upload_id, uint64_t part_size,
-                const CancellationFlag& flag) {
-  std::string parts;
-  for (uint64_t offset = 0, number = 1; offset < whole.source->length; offset += part_size, ++number) {
-    const Result<S3Response> part =
-        client.SendAndCheck({.method = "PUT",
-                             .key = whole.key,
-                             .query = {{"partNumber", std::to_string(number)}, {"uploadId", upload_id}},
-                             .source = S3Request::FileRange{whole.source->descriptor, offset,
-                                                            std::min(part_size, whole.source->length - offset)}},
-                            flag);
-    FIRN_RETURN_IF_ERROR(part);
-    parts += fmt::format("<Part><PartNumber>{}</PartNumber><ETag>{}</ETag></Part>", number,
-                         boost::property_tree::xml_parser::encode_char_entities(part->GetHeader("etag")));
-  }
-  const Result<S3Response> completion =
-      client.SendAndCheck({.method = "POST",
-                           .key = whole.key,
-                           .query = {{"uploadId", upload_id}},
-                           .body = fmt::format("<CompleteMultipartUpload>{}</CompleteMultipartUpload>", parts)},
-                          flag);
-  FIRN_RETURN_IF_ERROR(completion);
-  if (!ParseXml(completion->body).empty()) return {};
-  return {pb::IO_ERROR, fmt::format("the completion of {} has no result", whole.key)};
-}
-
-// `request` is a PUT that lacks only its source.
-Status PutFile(const S3Client& client, S3Request request, const std::filesystem::path& path, uint64_t part_size,
-               const CancellationFlag& flag) {
-  const Result<UniqueDescriptor> file = OpenTransferFile(path, O_RDONLY);
-  FIRN_RETURN_IF_ERROR(file);
-  const auto size = static_cast<uint64_t>(lseek(file->Get(), 0, SEEK_END));
-  request.source = S3Request::FileRange{file->Get(), 0, size};
-  // A volume usually ends a little beyond archive_volume_size, and one PUT leaves nothing behind if it fails.
-  if (size <= 2 * part_size) return client.SendAndCheck(request, flag).status();
-  const Result<S3Response> creation = client.SendAndCheck(
-      {.method = "POST", .key = request.key, .query = {{"uploads", ""}}, .headers = request.headers}, flag);
-  FIRN_RETURN_IF_ERROR(creation);
-  const std::string upload_id = ParseXml(creation->body).get("InitiateMultipartUploadResult.UploadId", "");
-  if (upload_id.empty()) return {pb::IO_ERROR, fmt::format("the multipart upload of {} has got no id", request.key)};
-  Status status = PutParts(client, request, upload_id, std::max(part_size, size / kMaxPartCount + 1), flag);
-  if (!status.ok())
-    std::ignore = client.Send({.method = "DELETE", .key = request.key, .query = {{"uploadId", upload_id}}}, flag);
-  return status;
-}
 
 // Returns whether `key` can be read now, and otherwise makes sure that its restore is running. It asks by reading a
 // byte, because gateways to tape differ in what their headers say of an object that is not being restored.
@@ -175,9 +119,7 @@ class S3Backend final : public VolumeBackend {
     S3Request request{.method = "PUT", .key = std::move(name)};
     if (kind == ObjectKind::kVolume && !config_.storage_class.empty())
       request.headers["x-amz-storage-class"] = config_.storage_class;
-    return calls_.Run([this, request, path](const CancellationFlag& flag) {
-      return PutFile(client_, request, root_directory_ / path, config_.part_size, flag);
-    });
+    return uploader_.PutFile(std::move(request), root_directory_ / path);
   }
 
   Task<Status> Prepare(std::string name) override {
@@ -248,7 +190,8 @@ class S3Backend final : public VolumeBackend {
   const S3Client client_;
   std::unique_ptr<ObjectSource> site_objects_;
   ConcurrencyLimit polls_{kMaxPollCount};
-  BlockingCalls calls_;  // Last, because its destructor waits for calls that use the other members.
+  BlockingCalls calls_;  // Its destructor waits for calls that use the members above.
+  S3Uploader uploader_{client_, calls_, config_.part_size};
 };
 
 }  // namespace

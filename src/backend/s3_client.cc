@@ -19,7 +19,7 @@
 #include "backend/s3_credentials.h"
 #include "common/checksum.h"
 #include "common/escape.h"
-#include "runtime/local_file.h"
+#include "runtime/write_back.h"
 
 namespace firn {
 namespace {
@@ -138,6 +138,7 @@ struct Transfer {
     }
     transfer->write_error =
         WriteFully(transfer->request.output_descriptor, transfer->received_size, {data, size}, "the download");
+    StartWriteBack(transfer->request.output_descriptor, transfer->received_size, size);
     transfer->received_size += size;
     return transfer->write_error.ok() ? size : 0;
   }
@@ -200,6 +201,11 @@ XmlTree ParseXml(const std::string& text) {
     return {};
   }
   return tree;
+}
+
+Result<UniqueDescriptor> OpenTransferFile(const std::filesystem::path& path, int flags) {
+  Result<UniqueDescriptor> file = OpenLocalFile(path, flags);
+  return file.ok() ? std::move(file) : Status(pb::IO_ERROR, file.status().message());
 }
 
 std::string S3Response::GetErrorCode() const {

@@ -9,6 +9,7 @@
 #include "backend/blocking_calls.h"
 #include "cluster/config.h"
 #include "common/result.h"
+#include "runtime/local_file.h"
 
 namespace firn {
 
@@ -16,6 +17,9 @@ using XmlTree = boost::property_tree::ptree;
 
 // An empty tree unless `text` is a whole document.
 XmlTree ParseXml(const std::string& text);
+
+// The object's absence is only RemoteStore's to conclude, so this fails with IO_ERROR and never with NOT_FOUND.
+Result<UniqueDescriptor> OpenTransferFile(const std::filesystem::path& path, int flags);
 
 struct S3Request {
   struct FileRange {

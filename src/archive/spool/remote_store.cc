@@ -117,16 +117,16 @@ Task<Result<uint64_t>> RemoteStore::GetSize(std::string name, std::optional<uint
   }
 }
 
-Task<Status> RemoteStore::Upload(std::string path, FileDigest digest, std::string name,
+Task<Status> RemoteStore::Upload(std::string path, uint64_t file_size, std::string name,
                                  VolumeBackend::ObjectKind kind) {
   FIRN_CO_RETURN_IF_ERROR(co_await CheckIdentity());
   FIRN_CO_RETURN_IF_ERROR(MakeUnavailable(co_await backend_->Put(std::move(path), name, kind)));
   const Result<uint64_t> size = co_await backend_->GetSize(name);
   FIRN_CO_RETURN_IF_ERROR(MakeUnavailable(size.status()));
-  if (*size != digest.size) {
+  if (*size != file_size) {
     // A store that keeps the first version of a name would otherwise never take the right one.
     std::ignore = co_await backend_->Remove(name);
-    co_return MakeUnavailable(fmt::format("the upload of {} has stored {} bytes of {}", name, *size, digest.size));
+    co_return MakeUnavailable(fmt::format("the upload of {} has stored {} bytes of {}", name, *size, file_size));
   }
   if (!backend_->VerifiesUploads()) FIRN_CO_RETURN_IF_ERROR(MakeUnavailable(co_await backend_->Prepare(name)));
   co_return Status();

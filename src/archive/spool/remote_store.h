@@ -48,8 +48,8 @@ class RemoteStore {
   // 0 if the object is absent. Calls `on_unexpected_size` before it checks any other answer than `expected_size`.
   Task<Result<uint64_t>> GetSize(
       std::string name, std::optional<uint64_t> expected_size, Function<void()> on_unexpected_size = [] {});
-  // Succeeds once the back end has shown that it has the bytes of `path`, which have `digest`.
-  Task<Status> Upload(std::string path, FileDigest digest, std::string name, VolumeBackend::ObjectKind kind);
+  // Once both have succeeded, the back end has shown that it has the bytes of `path`, which have `digest`.
+  Task<Status> Upload(std::string path, uint64_t file_size, std::string name, VolumeBackend::ObjectKind kind);
   Task<Status> Verify(std::string name, FileDigest digest);
   // Accepts at once a file for which `is_expected` holds. Fails with NOT_FOUND if the object is absent.
   Task<Result<Download>> DownloadObject(

@@ -56,7 +56,7 @@ Task<Status> VolumeLedger::AppendEntry(VolumeId volume) {
   FIRN_CO_RETURN_IF_ERROR(path);
   const std::string name = GetLedgerObjectName(entry_count_ + 1);
   const Status status =
-      co_await remote_.Upload(*path, GetEntryDigest(block), name, VolumeBackend::ObjectKind::kMetadata);
+      co_await remote_.Upload(*path, GetEntryDigest(block).size, name, VolumeBackend::ObjectKind::kMetadata);
   co_await transfers_.RemoveFile(*path);
   FIRN_CO_RETURN_IF_ERROR(status);
   FIRN_CO_RETURN_IF_ERROR(co_await remote_.Verify(name, GetEntryDigest(block)));

@@ -77,25 +77,42 @@ Task<> VolumeUploader::RunUpload(VolumeId volume) {
 
 Task<Status> VolumeUploader::StoreVolume(VolumeId volume, std::string index_path) {
   if (catalog_.FindVolume(volume)->has_stored()) co_return co_await catalog_.Sync();  // Only this step had failed.
-  Disk& disk = device_.GetTransfers().GetDisk();
   // Without a back end, each attempt would read the whole volume in vain.
   FIRN_CO_RETURN_IF_ERROR(co_await device_.GetRemoteStore().CheckIdentity());
-  const Result<FileDigest> digest = co_await ComputeFileDigest(disk, device_.GetPath(volume));
-  FIRN_CO_RETURN_IF_ERROR(digest);
+  FIRN_CO_RETURN_IF_ERROR(co_await device_.GetLedger().AddVolume(volume));
   pb::StoredVolume stored;
-  stored.set_size(digest->size);
-  stored.set_checksum(digest->checksum);
   stored.set_upload_time(GetWallTime());
   stored.set_verification_time(stored.upload_time());
-  FIRN_CO_RETURN_IF_ERROR(co_await device_.GetLedger().AddVolume(volume));
+  const Future<Result<FileDigest>> digest;
   std::vector<Task<Status>> steps;
-  steps.push_back(WriteIndex(volume, stored, index_path, /*reads_volume=*/true));
-  steps.push_back(
-      StoreObject(device_.GetPath(volume), *digest, GetVolumeObjectName(volume), VolumeBackend::ObjectKind::kVolume));
+  steps.push_back(IndexVolume(volume, stored, index_path, digest));
+  steps.push_back(UploadVolume(volume, digest));
   for (const Status& status : co_await WhenAll(std::move(steps))) FIRN_CO_RETURN_IF_ERROR(status);
   FIRN_CO_RETURN_IF_ERROR(co_await StoreIndex(volume, index_path));
   catalog_.SetStoredVolume(volume, stored);
   co_return co_await catalog_.Sync();
+}
+
+Task<Status> VolumeUploader::IndexVolume(VolumeId volume, pb::StoredVolume& stored, std::string index_path,
+                                         Future<Result<FileDigest>> digest_output) {
+  const Result<FileDigest> digest =
+      co_await ComputeFileDigest(device_.GetTransfers().GetDisk(), device_.GetPath(volume));
+  digest_output.Set(digest);
+  FIRN_CO_RETURN_IF_ERROR(digest);
+  stored.set_size(digest->size);
+  stored.set_checksum(digest->checksum);
+  co_return co_await WriteIndex(volume, stored, std::move(index_path), /*reads_volume=*/true);
+}
+
+Task<Status> VolumeUploader::UploadVolume(VolumeId volume, Future<Result<FileDigest>> digest_input) {
+  const Result<uint64_t> size = co_await device_.GetSize(volume);
+  FIRN_CO_RETURN_IF_ERROR(size);
+  const std::string name = GetVolumeObjectName(volume);
+  FIRN_CO_RETURN_IF_ERROR(co_await device_.GetRemoteStore().Upload(device_.GetPath(volume), *size, name,
+                                                                   VolumeBackend::ObjectKind::kVolume));
+  const Result<FileDigest> digest = co_await digest_input.Take();
+  FIRN_CO_RETURN_IF_ERROR(digest);
+  co_return co_await VerifyObject(name, *digest);
 }
 
 // The catalog has the headers of a stored volume's copies, so this needs no recall. After a failure, the next listing
@@ -120,13 +137,14 @@ Task<> VolumeUploader::RestoreLostIndexes() {
 Task<Status> VolumeUploader::StoreIndex(VolumeId volume, std::string path) {
   const Result<FileDigest> digest = co_await ComputeFileDigest(device_.GetTransfers().GetDisk(), path);
   FIRN_CO_RETURN_IF_ERROR(digest);
-  co_return co_await StoreObject(path, *digest, GetIndexObjectName(volume), VolumeBackend::ObjectKind::kMetadata);
+  const std::string name = GetIndexObjectName(volume);
+  FIRN_CO_RETURN_IF_ERROR(
+      co_await device_.GetRemoteStore().Upload(path, digest->size, name, VolumeBackend::ObjectKind::kMetadata));
+  co_return co_await VerifyObject(name, *digest);
 }
 
-Task<Status> VolumeUploader::StoreObject(std::string path, FileDigest digest, std::string name,
-                                         VolumeBackend::ObjectKind kind) {
+Task<Status> VolumeUploader::VerifyObject(std::string name, FileDigest digest) {
   RemoteStore& remote = device_.GetRemoteStore();
-  FIRN_CO_RETURN_IF_ERROR(co_await remote.Upload(std::move(path), digest, name, kind));
   const bool needs_file = !remote.GetBackend().VerifiesUploads() && !remote.GetBackend().ComputesDigests();
   co_return co_await local_.RunWithSpace(needs_file ? digest.size : 0, LocalVolumes::Purpose::kVerification,
                                          remote.Verify(name, digest));

@@ -26,11 +26,15 @@ class VolumeUploader {
   bool IsReady(VolumeId volume, const LocalVolumes::Volume& state) const;
   Task<> RunUpload(VolumeId volume);
   Task<Status> StoreVolume(VolumeId volume, std::string index_path);
+  // These two run at once. The first sets the size and checksum of `stored`, and passes them to the second.
+  Task<Status> IndexVolume(VolumeId volume, pb::StoredVolume& stored, std::string index_path,
+                           Future<Result<FileDigest>> digest_output);
+  Task<Status> UploadVolume(VolumeId volume, Future<Result<FileDigest>> digest_input);
   Task<> RestoreLostIndexes();
   Task<Status> StoreIndex(VolumeId volume, std::string path);
   Task<Status> WriteIndex(VolumeId volume, const pb::StoredVolume& stored, std::string path, bool reads_volume);
   Task<Status> RecordHeaders(VolumeScanner& scanner, uint64_t volume_size, std::vector<CatalogEntry>& copies);
-  Task<Status> StoreObject(std::string path, FileDigest digest, std::string name, VolumeBackend::ObjectKind kind);
+  Task<Status> VerifyObject(std::string name, FileDigest digest);
 
   VolumeStore& store_;
   Catalog& catalog_;
