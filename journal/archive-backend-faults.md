@@ -37,7 +37,21 @@ Each has a test in `test_archive_backends.py`, whose result without the fix is i
 | A lost index | It stayed lost, so a lost catalog cost a recall | It is written again from the catalog, which has the headers |
 | A rolled-back spool, and an object without an index | An object of 204,990 bytes was overwritten by 102,495 | The object is recalled, and its bytes beyond the catalogued copies are appended to the file. Replacing the file would trade verified copies for an upload that was never verified |
 
+## Four faults of the cache and of site objects
+
+A second independent reading predicted them, and each failed its new test on real processes before the fix.
+
+| Fault | Without the fix | Fix, and the options that lost |
+| --- | --- | --- |
+| Six bytes of a recalled volume change on the node's disk | The copy counted as bad although the back end had it intact. With one archive node, the read gave `EIO` | The first mismatch evicts the file, and only one in its replacement counts. Hashing the whole cached file would decide exactly, but costs a volume's read for each report and needs the replacement anyway |
+| A migration ends with an absent object | All possible witnesses had left the catalog, so the reader waited without end. Each migration with a lost object ends in this state | The catalog keeps the last restored object as a witness. A node that has never seen any object still waits, because nothing tells its store from a bare mount point |
+| A site object vanishes before its first restore | `firn fsck` passed | It asks for each size, 256 at a time, and changes nothing on the node. A pass on the node would have delayed its check of the volumes and `safe-to-stop` by hours. A sample would have left the answer wrong |
+| A `get` writes to a temporary name, and fails or is preempted | That file stayed in the spool until a restart | The cleanup also removes the names that contain the download's. A preemption still loses such a download's progress, but its safe time doubles each time |
+
 ## What held
+
+Three rollbacks of both nodes' disks, back and forth between two states, over 65 files and with a `list` that showed no volume; a release right after the restore of a
+site object that was then removed, with one node and with two locations; appends, truncations and chains of hard links on such stubs.
 
 A kill of the node after each of the 14 calls that follow an archive, with and without its catalog; absent, altered, short and long
 objects; files of a third of the spool each; and 57 variants of the credentials file and the configuration, of which none was misread.

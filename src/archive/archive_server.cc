@@ -107,7 +107,8 @@ class ArchiveServer final : public Service {
   void MarkBad(const pb::ObjectIds& request) {
     for (const pb::ObjectId& proto_id : request.ids()) {
       const ObjectId id = ObjectId::FromProto(proto_id);
-      if (const std::optional<pb::CopyRecord> record = store_->GetCatalog().FindCopy(id)) {
+      const std::optional<pb::CopyRecord> record = store_->GetCatalog().FindCopy(id);
+      if (record && (record->is_bad() || !store_->GetDevice().DiscardCachedFile(record->volume()))) {
         store_->SetCopyStatus({id, *record}, Status(pb::CORRUPTED, "a reader found a checksum mismatch"));
       }
     }

@@ -29,7 +29,7 @@ void FillResponse(VolumeStore& store, const PlannedRange& range, Result<std::str
     Result<CopyHeader> header = DecodeCopyHeader(*bytes);
     if (header.ok()) {
       *range.response->mutable_copy() = std::move(header->descriptor);
-    } else {
+    } else if (range.copy.record.is_bad() || !store.GetDevice().DiscardCachedFile(range.copy.record.volume())) {
       store.SetCopyStatus(range.copy, header.status());  // The content may still match its checksum.
     }
     bytes->erase(0, range.copy.record.header_size());

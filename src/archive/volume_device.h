@@ -135,6 +135,10 @@ class VolumeDevice {
     return {pb::UNAVAILABLE, fmt::format("volume {:#x} is being recalled", volume)};
   }
 
+  // Call it when the bytes of a copy in `volume` are wrong. Returns true if they came from a cached file that may have
+  // been damaged since its download. The volume is then offline, and nothing is known about the copy.
+  virtual bool DiscardCachedFile(VolumeId /*volume*/) { return false; }
+
   // Of an online site volume: XXH3-64 of the bytes that have matched the manifest.
   virtual std::optional<uint64_t> FindVerifiedChecksum(VolumeId /*volume*/) { return std::nullopt; }
 

@@ -127,6 +127,8 @@ Task<Status> VolumeScrubber::VerifyCopies(DriveLease& lease, std::vector<Catalog
                               : co_await scanner.VerifyCopy(copy.id, copy.record);
     FIRN_CO_RETURN_IF_ERROR(DrivePool::CheckLease(lease));
     if (status.code() == pb::UNAVAILABLE) co_return status;
+    if (status.code() == pb::CORRUPTED && !copy.record.is_bad() && store_.GetDevice().DiscardCachedFile(lease.volume))
+      co_return Status(pb::UNAVAILABLE, status.message());
     store_.SetCopyStatus(copy, status);
     scrubbed_bytes_ += copy.record.size();
     cursor = copy;

@@ -499,3 +499,49 @@ def test_tls_trusts_only_the_configured_authority(cluster, backend):
     cluster.start_all()
     assert_same_bytes((cluster.mounts[0] / "file").read_bytes(), content)
     assert get_archive_status(cluster)["bad_copies_found"] == 0
+
+
+@pytest.mark.cluster_options(archive_nodes=1)
+@pytest.mark.parametrize("offset", [8, FILE_SIZE // 2], ids=["header", "content"])
+def test_damage_to_a_cached_volume_does_not_count_against_the_back_end(cluster, backend, offset):
+    content = cluster.create_released_file("file", FILE_SIZE)
+    path = cluster.mounts[0] / "file"
+    assert_same_bytes(path.read_bytes(), content)
+    cluster.run_firn("hsm", "release", path)
+    (cached_path,) = cluster.directory.glob("data/archive-0/volumes/0*/*")
+    with cached_path.open("r+b") as file:
+        file.seek(offset)
+        file.write(b"damage")
+    assert_same_bytes(call_within(60, path.read_bytes), content)
+    assert get_archive_status(cluster)["bad_copies_found"] == 0
+    cluster.assert_fsck_passes()
+
+
+def test_failed_download_leaves_no_temporary_file_of_the_command(cluster, backend):
+    content = cluster.create_released_file("file", FILE_SIZE)
+
+    def list_temporary_files():
+        return list(cluster.directory.glob("data/archive-*/volumes/transfers/.*.part"))
+
+    with backend.abort_downloads_after_a_temporary_file():
+        reader = cluster.start_blocked_reader(cluster.mounts[0] / "file")
+        wait_until(list_temporary_files, "the failed download")
+    assert_same_bytes(reader.result(60), content)
+    wait_until(lambda: not list_temporary_files(), "the removal")
+
+
+@on_minio
+@pytest.mark.cluster_options(archive_nodes=1)
+def test_concurrent_parts_survive_s3_faults(cluster, backend):
+    cluster.stop_all()
+    set_backend_keys(cluster, part_size='"5MiB"')
+    cluster.start_all()
+    path = cluster.mounts[0] / "file"
+    content = write_file(path, 52 * MIB)
+    with backend.inject_faults(itertools.cycle([None, None, "slow_down", None, None, None, "lost_reply"])):
+        cluster.run_firn("hsm", "archive", "--wait", path)
+        cluster.wait_until_stored()
+    assert any("partNumber=11" in path for _, path, _ in backend.proxy.requests)
+    cluster.run_firn("hsm", "release", path)
+    assert_same_bytes(path.read_bytes(), content)
+    assert get_archive_status(cluster)["bad_copies_found"] == 0

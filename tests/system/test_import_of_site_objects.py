@@ -215,3 +215,55 @@ def test_bad_lines_and_conflicts_are_named(cluster, backend):
 def test_site_objects_need_their_feature_level(cluster, backend):
     lines = [add_file(backend, "file")]
     assert "needs feature level 3" in run_import(cluster, lines, check=False).stderr
+
+
+def test_absent_object_gives_an_error_after_all_others_are_migrated(cluster, backend):
+    run_import(cluster, [add_file(backend, path) for path in ("migrated", "absent")])
+    backend.remove_site_object("absent")
+    cluster.run_firn("hsm", "archive", "--wait", cluster.mounts[0] / "migrated")
+    wait_until(lambda: get_archive_status(cluster)["site_object_count"] == 1, "the purge", 60, 0.5)
+    cluster.kill(cluster.get_process("archive-0"))
+    cluster.start_all()
+    assert call_within(60, get_errno, (cluster.mounts[0] / "absent").read_bytes) == errno.EIO
+
+
+@pytest.mark.parametrize(
+    "locations",
+    [
+        pytest.param(1, marks=pytest.mark.cluster_options(archive_nodes=1), id="one_node"),
+        pytest.param(2, id="two_locations"),
+    ],
+)
+def test_release_never_relies_on_a_site_object(cluster, backend, locations):
+    line = add_file(backend, "file") + "\tarchive-1\tobject\tfile" * (locations - 1)
+    run_import(cluster, [line])
+    assert_reads_back(cluster, "file")
+    backend.remove_site_object("file")
+    arguments = ("hsm", "release", cluster.mounts[0] / "file")
+    wait_until(lambda: cluster.run_firn(*arguments, check=False).returncode == 0, "the release", 60, 0.01)
+    wait_until(lambda: get_archive_status(cluster)["site_object_count"] == 0, "the purge", 60, 0.5)
+    assert_reads_back(cluster, "file")
+
+
+def test_count_of_site_objects_survives_a_lost_catalog(cluster, backend):
+    run_import(cluster, [add_file(backend, path) for path in ("first", "second")])
+    cluster.kill(node := cluster.get_process("archive-0"))
+    cluster.wipe(node)
+    cluster.start_all()
+    cluster.assert_fsck_passes()
+    assert get_archive_status(cluster)["site_object_count"] == 2
+
+
+def test_fsck_reports_a_site_object_that_has_vanished(cluster, backend):
+    run_import(cluster, [add_file(backend, path) for path in ("intact", "absent")])
+    backend.remove_site_object("absent")
+    result = cluster.run_firn("fsck", "--json", cluster.mounts[0], check=False)
+    assert json.loads(result.stdout)["missing_archive_objects"] == 1
+    add_file(backend, "absent")
+    cluster.assert_fsck_passes()
+    add_file(backend, "object_of_another_store")
+    for path in ("intact", "absent"):
+        backend.remove_site_object(path)
+    result = cluster.run_firn("fsck", cluster.mounts[0], check=False)
+    assert result.returncode != 0
+    assert "the store is the right one" in result.stdout

@@ -32,7 +32,10 @@ LocalVolumes::Volume* LocalVolumes::Find(VolumeId volume) {
 
 LocalVolumes::Volume& LocalVolumes::Add(VolumeId volume) {
   const auto [entry, is_new] = volumes_.try_emplace(volume);
-  if (is_new) entry->second.sequence = next_sequence_++;
+  if (is_new) {
+    entry->second.sequence = next_sequence_++;
+    entry->second.is_replacement = discarded_volumes_.erase(volume) > 0;
+  }
   return entry->second;
 }
 
@@ -43,6 +46,16 @@ Task<> LocalVolumes::Evict(VolumeId volume) {
   volumes_.erase(volume);
   for (const auto& [id, error] : co_await files_.Remove({volume}))
     spdlog::error("cannot remove the cached volume {:#x}: {}", id, error.ToString());
+}
+
+bool LocalVolumes::Discard(VolumeId volume) {
+  const Volume* state = Find(volume);
+  if (state == nullptr) return true;
+  if (!state->is_cached || state->is_replacement) return false;
+  spdlog::warn("the cached volume {:#x} has wrong bytes, and is recalled again", volume);
+  discarded_volumes_.insert(volume);
+  tasks_.Spawn(Evict(volume));
+  return true;
 }
 
 Task<> LocalVolumes::MarkStored(VolumeId volume) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include <absl/cleanup/cleanup.h>
 
@@ -20,6 +21,7 @@ class LocalVolumes {
     bool is_cached = false;
     bool may_be_remote = false;  // The back end may have an object of it.
     bool is_uploading = false;
+    bool is_replacement = false;  // Of a file that Discard has removed.
     int reader_count = 0;
     std::optional<TimePoint> last_use_time;
     std::optional<uint64_t> verified_checksum;  // Of a site volume, which is always a cached one.
@@ -31,11 +33,17 @@ class LocalVolumes {
   Volume* Find(VolumeId volume);
   // Returns the existing entry, if there is one.
   Volume& Add(VolumeId volume);
-  void Forget(VolumeId volume) { volumes_.erase(volume); }
+  void Forget(VolumeId volume) {
+    volumes_.erase(volume);
+    discarded_volumes_.erase(volume);
+  }
   uint64_t GetNextSequence() const { return next_sequence_; }
 
   // Removes the file of a cached volume.
   Task<> Evict(VolumeId volume);
+  // Evicts a cached file that has given wrong bytes, and returns whether the volume has no file now. Its replacement
+  // stays, so that a copy which is wrong in each download is found to be bad.
+  bool Discard(VolumeId volume);
   // Call it once the catalog durably calls a spooled volume stored.
   Task<> MarkStored(VolumeId volume);
 
@@ -71,6 +79,7 @@ class LocalVolumes {
   Catalog& catalog_;
   const Duration cache_duration_;
   std::map<VolumeId, Volume> volumes_;
+  std::set<VolumeId> discarded_volumes_;
   uint64_t next_sequence_ = 0;
   uint64_t reserved_bytes_ = 0;
   TaskScope tasks_;

@@ -5,10 +5,13 @@
 
 #include "archive/spool/site_digest.h"
 #include "common/escape.h"
+#include "storage/record_store.h"
 
 namespace firn {
 namespace {
 
+// In the catalog: the CopyRecord of the last download, which outlasts the migration of its file.
+constexpr const char* kWitnessKey = "W";
 constexpr Duration kLossLifetime = 15s;
 constexpr int kMaxWitnessQueryCount = 32;  // In one search. The next one continues it.
 
@@ -60,6 +63,11 @@ Task<Result<RemoteStore::Download>> SiteArchive::Download(pb::CopyRecord copy, D
   if (download.code() == pb::CORRUPTED) {
     spdlog::warn("{}", download.status().message());
     losses_[copy.volume()] = {download.status(), GetNow() + kLossLifetime};
+  }
+  if (download.ok()) {
+    WriteBatch batch;
+    batch.Put(kWitnessKey, copy.SerializeAsString());
+    catalog_.GetStore().Write(batch);
   }
   if (std::optional<CatalogEntry> entry = FindCopy(copy.volume()); download.ok() && entry && entry->record.is_bad()) {
     entry->record.clear_is_bad();
@@ -129,14 +137,21 @@ Task<Status> SiteArchive::CheckSize(const pb::CopyRecord& copy) {
   co_return MakeUnavailable(loss);
 }
 
+Task<bool> SiteArchive::HasObject(const pb::CopyRecord& copy) {
+  const Result<std::optional<uint64_t>> size = co_await GetSize(copy.site_object().key());
+  co_return size.ok() && *size == copy.size();
+}
+
 Task<Status> SiteArchive::FindWitness(VolumeId volume) {
+  if (const auto last = FindRecord<pb::CopyRecord>(catalog_.GetStore(), kWitnessKey);
+      last && last->volume() != volume) {
+    if (co_await HasObject(*last)) co_return Status();
+  }
   VolumeId cursor = witness_cursor_;
   for (int count = 0; count < kMaxWitnessQueryCount; ++count) {
     const VolumeId previous_cursor = std::exchange(cursor, catalog_.FindNextVolume(cursor).value_or(kSiteVolumeFlag));
     const std::optional<CatalogEntry> witness = cursor == volume ? std::nullopt : FindCopy(cursor);
-    if (!witness) continue;
-    const Result<std::optional<uint64_t>> size = co_await GetSize(witness->record.site_object().key());
-    if (size.ok() && *size == witness->record.size()) {
+    if (witness && co_await HasObject(witness->record)) {
       witness_cursor_ = previous_cursor;
       co_return Status();
     }

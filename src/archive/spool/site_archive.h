@@ -37,6 +37,7 @@ class SiteArchive {
   Task<Status> CheckSize(const pb::CopyRecord& copy);
   // Succeeds if the store has an object other than that of `volume`, at the size with which it was imported.
   Task<Status> FindWitness(VolumeId volume);
+  Task<bool> HasObject(const pb::CopyRecord& copy);
   // No value for an absent object.
   Task<Result<std::optional<uint64_t>>> GetSize(std::string key);
 

@@ -375,6 +375,13 @@ void SpooledDevice::StartRecall(VolumeId volume, bool is_background) {
     recalls_.Start(volume, is_background);
 }
 
+bool SpooledDevice::DiscardCachedFile(VolumeId volume) {
+  const pb::VolumeRecord record = GetRecord(volume);
+  // The last download of such a volume has matched its upload.
+  const bool is_intact = record.stored().verification_time() != 0 && !record.stored().has_damaged_size();
+  return (is_intact || IsSiteVolume(volume)) && local_.Discard(volume);
+}
+
 std::optional<uint64_t> SpooledDevice::FindVerifiedChecksum(VolumeId volume) {
   const LocalVolumes::Volume* local = local_.Find(volume);
   return local != nullptr ? local->verified_checksum : std::nullopt;

@@ -55,6 +55,7 @@ class SpooledDevice final : public VolumeDevice {
   }
   pb::RecallState GetRecallState(VolumeId volume) override;
   void StartRecall(VolumeId volume, bool is_background) override;
+  bool DiscardCachedFile(VolumeId volume) override;
   std::optional<uint64_t> FindVerifiedChecksum(VolumeId volume) override;
   bool MayRemove(VolumeId volume) override;
   bool IsUnrecovered(VolumeId volume) const override;

@@ -1,5 +1,6 @@
 #include "archive/spool/transfer_directory.h"
 
+#include <set>
 #include <tuple>
 
 #include "common/checksum.h"
@@ -12,6 +13,14 @@ namespace {
 
 constexpr uint64_t kPieceSize = 1 * kMiB;
 constexpr Duration kCleanupDelay = 2s;  // A cancelled call of the back end may create its file until it notices.
+constexpr size_t kNameLength = 16;
+
+bool ContainsAnyName(std::string_view text, const std::set<std::string_view>& names) {
+  for (; text.size() >= kNameLength; text.remove_prefix(1)) {
+    if (names.contains(text.substr(0, kNameLength))) return true;
+  }
+  return false;
+}
 
 }  // namespace
 
@@ -52,7 +61,7 @@ Task<Status> TransferDirectory::Reset() {
   co_return Status();
 }
 
-std::string TransferDirectory::MakePath() const { return fmt::format("{}/{:016x}", path_, GetRandom()); }
+std::string TransferDirectory::MakePath() const { return fmt::format("{}/{:0{}x}", path_, GetRandom(), kNameLength); }
 
 Task<Result<std::string>> TransferDirectory::CreateFile(std::string content) {
   const std::string path = MakePath();
@@ -74,7 +83,17 @@ Task<> TransferDirectory::RunCleanup() {
   while (true) {
     std::vector<std::string> paths = std::exchange(unguarded_paths_, {});
     co_await Sleep(kCleanupDelay);
-    for (std::string& path : paths) co_await RemoveFile(std::move(path));
+    if (paths.empty()) continue;
+    std::set<std::string_view> names;
+    for (const std::string& path : paths) {
+      co_await RemoveFile(path);
+      names.insert(std::string_view(path).substr(path_.size() + 1));
+    }
+    const Result<std::vector<std::string>> listing = co_await disk_.ListDirectory(path_);
+    if (!listing.ok()) continue;
+    for (const std::string& name : *listing) {
+      if (ContainsAnyName(name, names)) co_await RemoveFile(fmt::format("{}/{}", path_, name));
+    }
   }
 }
 

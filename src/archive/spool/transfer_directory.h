@@ -42,7 +42,8 @@ class TransferDirectory {
   // Ignores errors. The next Reset tries again.
   Task<> RemoveFile(std::string path);
 
-  // For a task that may be cancelled. Once the last copy of the result is destroyed, RunCleanup removes `path`.
+  // For a task that may be cancelled. Once the last copy of the result is destroyed, RunCleanup removes `path`
+  // and the files beside it whose names contain its name, which are the temporary files of a site's `get`.
   std::shared_ptr<void> GuardFile(std::string path);
   // Never returns.
   Task<> RunCleanup();

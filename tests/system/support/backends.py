@@ -13,6 +13,7 @@ echo "$*" >>{directory}/calls || exit 1
 while [ "$1" = get ] && [ -e "{directory}/held-$2" ]; do sleep 0.1; done
 case "$1 $2" in
   stat*.volume) [ ! -e {directory}/slow-stat ] || sleep 0.7 ;;
+  get*.volume) [ ! -e {directory}/abort-get ] || {{ echo x >"${{3%/*}}/.${{3##*/}}.part"; exit 1; }} ;;
   list*) [ ! -e {directory}/short-list ] || {{ {script} list | grep -v '\\.'; exit; }} ;;
 esac
 exec {script} "$@"
@@ -69,6 +70,9 @@ class CommandBackend:
 
     def delay_volume_stats(self):
         return self._create_flags("slow-stat")
+
+    def abort_downloads_after_a_temporary_file(self):
+        return self._create_flags("abort-get")
 
     def list_only_the_identity(self):
         return self._create_flags("short-list")
