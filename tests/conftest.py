@@ -22,6 +22,7 @@ def pytest_addoption(parser):
     parser.addoption("--durations-file", type=Path, help="append the wall time and CPU time of each test to this file")
     parser.addoption("--small-clusters", action="store_true", help="use few servers, as an emulated machine needs")
     parser.addoption("--archive-backend", choices=["command", "minio"], help="give every cluster this back end")
+    parser.addoption("--split-name-count", type=int, help="every cluster splits the directories with this many names")
     parser.addoption("--pjdfstest", type=Path, help="a built checkout of pjdfstest; without it that suite is skipped")
 
 

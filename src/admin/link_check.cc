@@ -7,6 +7,7 @@
 #include <map>
 
 #include "common/escape.h"
+#include "common/partitions.h"
 #include "io/task_scope.h"
 
 namespace firn {
@@ -27,10 +28,25 @@ struct Evidence {
   uint64_t subdirectory_count = 0;
   std::string example_name;
   std::string contradicting_name;  // One whose type or parent is not the inode's.
+  // For a hidden partition: its partition_hash, and that of its directory if that lists it.
+  uint64_t partition_hash = 0;
+  std::optional<uint64_t> directory_hash;
 };
 using EvidenceMap = std::map<Fid, Evidence>;
 
+void CollectPartitionEvidence(const pb::ScanShardResponse::Inode& record, EvidenceMap& evidence_by_fid) {
+  const pb::Attributes& inode = record.attributes();
+  if (inode.is_partition()) {
+    if (evidence_by_fid.contains(inode.fid())) evidence_by_fid[inode.fid()].partition_hash = record.partition_hash();
+    return;
+  }
+  for (const Fid partition : ListHiddenPartitions(inode.fid(), inode.partitions())) {
+    if (evidence_by_fid.contains(partition)) evidence_by_fid[partition].directory_hash = record.partition_hash();
+  }
+}
+
 void CollectEvidence(const pb::ScanShardResponse& page, EvidenceMap& evidence_by_fid) {
+  for (const auto& record : page.inodes()) CollectPartitionEvidence(record, evidence_by_fid);
   for (const auto& record : page.entries()) {
     const pb::DirectoryEntry& entry = record.entry();
     if (const auto parent = evidence_by_fid.find(record.parent()); parent != evidence_by_fid.end()) {
@@ -43,8 +59,8 @@ void CollectEvidence(const pb::ScanShardResponse& page, EvidenceMap& evidence_by
     ++evidence.name_count;
     evidence.example_name = fmt::format("\"{}\" in directory {:#x}", EscapeName(entry.name()), record.parent());
     const std::optional<pb::Attributes>& inode = evidence.before;
-    if (inode &&
-        (entry.type() != (inode->mode() & S_IFMT) || (entry.type() == S_IFDIR && record.parent() != inode->parent()))) {
+    if (inode && (entry.type() != (inode->mode() & S_IFMT) ||
+                  (entry.type() == S_IFDIR && GetDirectoryFid(record.parent()) != inode->parent()))) {
       evidence.contradicting_name = evidence.example_name;
     }
   }
@@ -54,16 +70,22 @@ void CollectEvidence(const pb::ScanShardResponse& page, EvidenceMap& evidence_by
 bool HasChanged(const Evidence& evidence) {
   if (!evidence.before || !evidence.after) return evidence.before.has_value() != evidence.after.has_value();
   return evidence.before->ctime() != evidence.after->ctime() ||
-         evidence.before->link_count() != evidence.after->link_count();
+         evidence.before->link_count() != evidence.after->link_count() ||
+         evidence.before->partition_version() != evidence.after->partition_version();
 }
 
 // Empty if there is no fault.
 std::string DescribeFault(const Evidence& evidence) {
   if (!evidence.before) {
+    if (evidence.directory_hash) return "does not exist, but is a partition of a split directory";
     if (evidence.name_count != 0) return fmt::format("does not exist, but {} names it", evidence.example_name);
     return evidence.entry_count == 0 ? "" : fmt::format("does not exist, but has {} entries", evidence.entry_count);
   }
   const pb::Attributes& inode = *evidence.before;
+  if (inode.is_partition() && evidence.directory_hash != evidence.partition_hash) {
+    return fmt::format("is a partition of directory {:#x}, which {}", inode.parent(),
+                       evidence.directory_hash ? "has other permissions or another layout" : "does not list it");
+  }
   if (evidence.name_count != GetExpectedNameCount(inode)) {
     return fmt::format("has {} names instead of {}{}", evidence.name_count, GetExpectedNameCount(inode),
                        evidence.name_count == 0 ? "" : ", such as " + evidence.example_name);

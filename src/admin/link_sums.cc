@@ -8,6 +8,7 @@
 #include <absl/container/btree_map.h>
 
 #include "common/checksum.h"
+#include "common/partitions.h"
 
 namespace firn {
 namespace {
@@ -24,6 +25,7 @@ uint64_t HashFields(Fid fid, uint64_t type, Fid parent) {
 uint64_t HashName(Fid fid, uint32_t type, Fid parent) { return HashFields(fid, type, type == S_IFDIR ? parent : 0); }
 uint64_t HashSubdirectory(Fid parent) { return HashFields(parent, 0, 0); }
 uint64_t HashFileParent(Fid fid, Fid parent) { return HashFields(fid, 1, parent); }
+uint64_t HashPartition(Fid fid, uint64_t partition_hash) { return HashFields(fid, 2, partition_hash); }
 
 }  // namespace
 
@@ -34,21 +36,27 @@ void LinkSums::ForEachTerm(const pb::ScanShardResponse& page, FunctionRef<void(F
     uint64_t expected = GetExpectedNameCount(inode) * HashName(inode.fid(), inode.mode() & S_IFMT, inode.parent());
     if (S_ISDIR(inode.mode())) expected += (uint64_t{inode.link_count()} - 2) * HashSubdirectory(inode.fid());
     for (const Fid parent : record.parents()) expected += HashFileParent(inode.fid(), parent);
+    if (inode.is_partition()) {
+      expected += HashPartition(inode.fid(), record.partition_hash());
+    } else {
+      for (const Fid partition : ListHiddenPartitions(inode.fid(), inode.partitions()))
+        add_term(partition, HashPartition(partition, record.partition_hash()));
+    }
     add_term(inode.fid(), -expected);
   }
   for (const auto& record : page.entries()) {
     const pb::DirectoryEntry& entry = record.entry();
-    add_term(entry.fid(), HashName(entry.fid(), entry.type(), record.parent()));
+    add_term(entry.fid(), HashName(entry.fid(), entry.type(), GetDirectoryFid(record.parent())));
     if (entry.type() == S_IFDIR) {
       add_term(record.parent(), HashSubdirectory(record.parent()));
     } else if (compares_file_parents_) {
-      add_term(entry.fid(), HashFileParent(entry.fid(), record.parent()));
+      add_term(entry.fid(), HashFileParent(entry.fid(), GetDirectoryFid(record.parent())));
     }
   }
 }
 
 uint32_t GetExpectedNameCount(const pb::Attributes& inode) {
-  if (inode.fid() == kRootFid) return 0;
+  if (inode.fid() == kRootFid || inode.is_partition()) return 0;
   return S_ISDIR(inode.mode()) ? 1 : inode.link_count();
 }
 

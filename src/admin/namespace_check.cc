@@ -10,6 +10,8 @@
 #include "admin/usage_report.h"
 #include "cluster/meta_methods.h"
 #include "common/checksum.h"
+#include "common/escape.h"
+#include "common/partitions.h"
 #include "io/task_scope.h"
 
 namespace firn {
@@ -46,6 +48,7 @@ struct Tally {
     auto& [files, directories, orphans, actions] = counts;
     for (const auto& record : page.inodes()) {
       const pb::Attributes& inode = record.attributes();
+      if (inode.is_partition()) continue;
       int64_t& linked_count = S_ISDIR(inode.mode()) ? directories : files;
       ++(inode.link_count() == 0 ? orphans : linked_count);
       if (inode.action() != pb::ACTION_NONE) ++actions;
@@ -98,7 +101,8 @@ class NamespaceCheck {
 
   Task<Status> VisitPage(ShardId shard, const pb::ScanShardResponse& page) {
     pb::FsckReport& report = context_.GetReport();
-    report.set_scanned_inodes(report.scanned_inodes() + page.inodes_size());
+    const auto is_counted = [](const auto& record) { return !record.attributes().is_partition(); };
+    report.set_scanned_inodes(report.scanned_inodes() + std::ranges::count_if(page.inodes(), is_counted));
     report.set_leaked_temporary_files(report.leaked_temporary_files() + page.leaked_temporary_files());
     for (const auto& record : page.inodes()) {
       for (const std::string& error : record.errors()) {
@@ -114,6 +118,10 @@ class NamespaceCheck {
     TaskScope walks;
     Fid previous_parent = 0;
     for (const auto& record : page.entries()) {
+      if (record.is_misplaced()) {
+        context_.AddError(fmt::format("\"{}\" is in the wrong partition of directory {:#x}",
+                                      EscapeName(record.entry().name()), GetDirectoryFid(record.parent())));
+      }
       if (std::exchange(previous_parent, record.parent()) == record.parent()) continue;
       co_await walks.WaitUntilAtMost(kMaxConcurrentAncestorWalks - 1);
       if (!failure.ok()) break;

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "cluster/meta_methods.h"
+#include "common/partitions.h"
 #include "common/transient_errors.h"
 #include "io/task_scope.h"
 
@@ -61,6 +62,7 @@ class AncestorGraph {
  private:
   struct Name {
     Fid parent;
+    Fid partition;  // Of `parent`.
     std::string name;
   };
   struct Node {
@@ -108,34 +110,43 @@ class AncestorGraph {
   }
 
   Task<> FindNames(Fid directory, std::set<Fid> children) {
+    const pb::PartitionRange range = co_await FindNamesInPartition(directory, children);
+    for (const Fid partition : ListHiddenPartitions(directory, range))
+      co_await FindNamesInPartition(partition, children);
+  }
+
+  // Removes the `children` whose names are complete. Returns the partitions of a split directory.
+  Task<pb::PartitionRange> FindNamesInPartition(Fid partition, std::set<Fid>& children) {
     pb::ReadDirectoryRequest request;
-    request.set_fid(directory);
+    request.set_fid(partition);
     while (!children.empty()) {
-      const Result<pb::ReadDirectoryResponse> page = co_await CallShard(directory, methods::kReadDirectory, request);
+      const Result<pb::ReadDirectoryResponse> page = co_await CallShard(partition, methods::kReadDirectory, request);
       if (!page.ok() && page.code() != pb::STALE) {
         for (const Fid fid : children) nodes_.at(fid).status = page.status();
       }
-      if (!page.ok()) co_return;
+      if (!page.ok()) break;
       for (const pb::DirectoryEntry& entry : page->entries()) {
         if (!children.contains(entry.fid())) continue;
         Node& node = nodes_.at(entry.fid());
-        node.names.push_back({directory, entry.name()});
+        node.names.push_back({GetDirectoryFid(partition), partition, entry.name()});
         if (node.names.size() >= node.name_count) children.erase(entry.fid());
       }
-      if (page->is_last_page()) co_return;
+      if (page->is_last_page()) co_return page->directory().partitions();
       request.set_after_name(page->entries().rbegin()->name());
     }
+    co_return pb::PartitionRange();
   }
 
   Task<> ConfirmNames(Fid fid, Node& node) {
     for (const Name& name : node.names) {
       pb::LookupRequest request;
-      request.set_parent(name.parent);
+      request.set_parent(name.partition);
       request.set_name(name.name);
       request.set_is_traversal(true);
-      const Result<pb::LookupResponse> found = co_await CallShard(name.parent, methods::kLookup, request);
+      const Result<pb::LookupResponse> found = co_await CallShard(name.partition, methods::kLookup, request);
       if (found.ok() && found->entry().fid() == fid) continue;
-      node.status = found.ok() || found.code() == pb::STALE ? Status(pb::ENTRY_CHANGED) : found.status();
+      const bool is_gone = found.code() == pb::STALE || found.code() == pb::WRONG_PARTITION;
+      node.status = found.ok() || is_gone ? Status(pb::ENTRY_CHANGED) : found.status();
       co_return;
     }
     if (node.names.size() == node.name_count) co_return;

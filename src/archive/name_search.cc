@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "archive/copy_descriptor.h"
+#include "common/partitions.h"
 
 namespace firn {
 
@@ -33,17 +34,24 @@ std::string NameSearch::GetName(Fid directory, Fid fid) const {
 Task<Status> NameSearch::SearchDirectory(ShardRouter& router, TimePoint deadline, Fid directory, std::set<Fid> fids) {
   pb::SearchDirectoryRequest request;
   request.set_directory(directory);
+  std::vector<Fid> remaining_partitions;
   do {
     request.mutable_fids()->Assign(fids.begin(), fids.end());
-    const Result<pb::SearchDirectoryResponse> page = co_await router.Call(
-        GetShard(directory), methods::kSearchDirectory, request, std::min(deadline, GetNow() + kRequestTimeout));
+    const Result<pb::SearchDirectoryResponse> page =
+        co_await router.Call(GetShard(request.directory()), methods::kSearchDirectory, request,
+                             std::min(deadline, GetNow() + kRequestTimeout));
     FIRN_CO_RETURN_IF_ERROR(page);
     for (const pb::DirectoryEntry& entry : page->entries()) {
       names_.try_emplace({entry.fid(), directory}, entry.name());
       fids.erase(entry.fid());
     }
     request.set_after_name(page->last_name());
-  } while (!fids.empty() && !request.after_name().empty());
+    if (!request.after_name().empty()) continue;
+    if (request.directory() == directory) remaining_partitions = ListHiddenPartitions(directory, page->partitions());
+    if (remaining_partitions.empty()) break;
+    request.set_directory(remaining_partitions.back());
+    remaining_partitions.pop_back();
+  } while (!fids.empty());
   co_return Status();
 }
 

@@ -38,6 +38,7 @@ Task<Result<std::vector<ShardId>>> AcceptHistory(Network& network, const Cluster
   // Only the files whose content is gone take a newer copy.
   FIRN_CO_RETURN_IF_ERROR(co_await VerifyFiles(run, 0));
   FIRN_CO_RETURN_IF_ERROR(co_await AdoptCopies(run));
+  FIRN_CO_RETURN_IF_ERROR(co_await RepairPartitions(run));
   FIRN_CO_RETURN_IF_ERROR(co_await RepairNames(run));
   FIRN_CO_RETURN_IF_ERROR(co_await ResolveFindings(run));
   FIRN_CO_RETURN_IF_ERROR(co_await run.Finish());

@@ -158,7 +158,7 @@ class FindingResolver {
   }
 
   Task<Status> ResolveBatch(ShardId shard, Findings page) {
-    std::map<ShardId, Reconcile> additions;
+    std::vector<pb::RecoveryName> additions;
     Reconcile lost_found;
     Reconcile own;
     for (const Finding& finding : page.findings()) {
@@ -166,9 +166,8 @@ class FindingResolver {
       if (finding.kind() != Finding::ADOPTED && finding.kind() != Finding::OLDER_VERSION &&
           !meta::IsPartlyLost(finding))
         continue;
-      pb::RecoveryName& name = GetCandidateCount(finding) == 1
-                                   ? *additions[GetShard(finding.parent())].add_added_names()
-                                   : *lost_found.add_lost_found_names();
+      pb::RecoveryName& name =
+          GetCandidateCount(finding) == 1 ? additions.emplace_back() : *lost_found.add_lost_found_names();
       name.set_parent(finding.parent());
       name.set_name(finding.name());
       name.set_fid(finding.fid());
@@ -176,15 +175,13 @@ class FindingResolver {
           meta::GetAllowedUsers(finding.required_restrictions(), {}) == meta::AllowedUsers::kSuperuser;
       name.set_uid(excludes_owner ? 0 : finding.uid());
     }
-    for (const auto& [parent_shard, addition] : additions) {
-      const Result<pb::RecoveryResult> result = co_await run_.Reconcile(parent_shard, addition);
-      FIRN_CO_RETURN_IF_ERROR(result);
-      for (int index = 0; index < result->names_size(); ++index) {
-        if (result->names(index).parent() != 0) {
-          *own.add_linked_names() = result->names(index);
-        } else {
-          *lost_found.add_lost_found_names() = addition.added_names(index);
-        }
+    const Result<std::vector<pb::RecoveryName>> added_names = co_await AddNames(run_, additions);
+    FIRN_CO_RETURN_IF_ERROR(added_names);
+    for (size_t index = 0; index < additions.size(); ++index) {
+      if ((*added_names)[index].parent() != 0) {
+        *own.add_linked_names() = (*added_names)[index];
+      } else {
+        *lost_found.add_lost_found_names() = additions[index];
       }
     }
     FIRN_CO_RETURN_IF_ERROR(co_await AddRestrictions(*own.mutable_linked_names()));

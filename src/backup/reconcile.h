@@ -24,7 +24,13 @@ Task<Status> VerifyChunks(RecoveryRun& run, ShardId shard);
 // Commits or aborts each transaction across shards as its coordinator would. Requires that all shards are halted.
 Task<Status> FinishTransactions(RecoveryRun& run);
 
-// Makes the names and the inodes of all shards agree, and gives each inode a path. Follows FinishTransactions.
+// Makes the partitions of each split directory agree with its own inode. Follows FinishTransactions.
+Task<Status> RepairPartitions(RecoveryRun& run);
+
+// Adds each of `names` to the partition of its parent that owns it. Returns RecoveryResult.names.
+Task<Result<std::vector<pb::RecoveryName>>> AddNames(RecoveryRun& run, std::vector<pb::RecoveryName> names);
+
+// Makes the names and the inodes of all shards agree, and gives each inode a path. Follows RepairPartitions.
 Task<Status> RepairNames(RecoveryRun& run);
 
 // Stores the paths of all findings. A restore also removes the names of the files whose content is gone, and names the

@@ -10,6 +10,7 @@
 
 #include "admin/link_sums.h"
 #include "backup/reconcile.h"
+#include "common/partitions.h"
 
 namespace firn::backup {
 namespace {
@@ -44,13 +45,16 @@ Finding MakeFinding(Finding::Kind kind, const Links& links, const pb::RecoveryNa
 }
 
 // Moves the names that cannot stay from `links` to the result. A file keeps all its names, as hard links. Of several
-// names of a directory, only the one that its inode records stays.
+// names of a directory, only one in the parent that its inode records stays.
 std::vector<pb::RecoveryName> TakeInvalidNames(Links& links, bool is_unreachable) {
   const bool has_several_parents = S_ISDIR(links.inode.mode()) && links.names.size() > 1;
-  const auto invalid_names = std::ranges::partition(links.names, [&](const pb::RecoveryName& name) {
+  auto invalid_names = std::ranges::partition(links.names, [&](const pb::RecoveryName& name) {
     return links.inode.link_count() != 0 && !is_unreachable &&
            (!has_several_parents || name.parent() == links.inode.parent());
   });
+  // Two partitions of that parent can each have one.
+  if (has_several_parents && invalid_names.begin() != links.names.begin())
+    invalid_names = {links.names.begin() + 1, links.names.end()};
   std::vector<pb::RecoveryName> names(invalid_names.begin(), invalid_names.end());
   links.names.erase(invalid_names.begin(), invalid_names.end());
   return names;
@@ -162,7 +166,8 @@ class NameRepairer {
         Links* found = find_links(record.entry().fid());
         if (found == nullptr) continue;
         pb::RecoveryName& name = found->names.emplace_back();
-        name.set_parent(record.parent());
+        name.set_parent(GetDirectoryFid(record.parent()));
+        name.set_owner_shard(GetShard(record.parent()));
         name.set_name(record.entry().name());
         name.set_fid(record.entry().fid());
         name.set_project(directories_[record.parent()].project);
@@ -188,7 +193,7 @@ class NameRepairer {
     Commands removals;
     for (Links& links : batch) {
       for (const pb::RecoveryName& name : TakeInvalidNames(links, are_unreachable)) {
-        *removals[GetShard(name.parent())].add_removed_names() = name;
+        *removals[name.owner_shard()].add_removed_names() = name;
         // A directory that is left without a name is reported with its new one.
         if (links.inode.link_count() == 0 || !links.names.empty())
           *findings[GetShard(name.fid())].add_added_findings() = MakeFinding(Finding::NAME_REMOVED, links, name);

@@ -15,6 +15,7 @@ void AddCompletionCommand(CLI::App& app, ExitStatus& exit_status);
 void AddHsmCommand(CLI::App& app, ExitStatus& exit_status);
 void AddRemoveCommand(CLI::App& app, ExitStatus& exit_status);
 void AddPathCommand(CLI::App& app, ExitStatus& exit_status);
+void AddDirectoryCommand(CLI::App& app, ExitStatus& exit_status);
 void AddUndeleteCommand(CLI::App& app, ExitStatus& exit_status);
 void AddImportCommand(CLI::App& app, ExitStatus& exit_status);
 void AddQuotaCommand(CLI::App& app, ExitStatus& exit_status);

@@ -27,12 +27,12 @@ int main(int argument_count, char** arguments) {
 
   ExitStatus exit_status = ExitStatus::kSuccess;
   for (const auto add_command :
-       {AddHsmCommand,         AddRemoveCommand,        AddUndeleteCommand, AddPathCommand,
-        AddImportCommand,      AddQuotaCommand,         AddStatusCommand,   AddFsckCommand,
-        AddClusterCommand,     AddMountCommand,         AddServerCommands,  AddCertificatesCommand,
-        AddNodeCommand,        AddShardCommand,         AddUpgradeCommand,  AddVolumeCommand,
-        AddBackendCommand,     AddForceElectionCommand, AddBackupCommand,   AddAcceptHistoryCommand,
-        AddMaintenanceCommand, AddCompletionCommand}) {
+       {AddHsmCommand,           AddRemoveCommand,      AddUndeleteCommand,      AddPathCommand,
+        AddDirectoryCommand,     AddImportCommand,      AddQuotaCommand,         AddStatusCommand,
+        AddFsckCommand,          AddClusterCommand,     AddMountCommand,         AddServerCommands,
+        AddCertificatesCommand,  AddNodeCommand,        AddShardCommand,         AddUpgradeCommand,
+        AddVolumeCommand,        AddBackendCommand,     AddForceElectionCommand, AddBackupCommand,
+        AddAcceptHistoryCommand, AddMaintenanceCommand, AddCompletionCommand}) {
     add_command(app, exit_status);
   }
   app.footer(R"(Example:

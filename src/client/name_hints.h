@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "common/ids.h"
+#include "common/partitions.h"
 #include "proto/meta.pb.h"
 
 namespace firn {
@@ -17,7 +18,7 @@ class NameHints {
     if (slots_.empty()) slots_.resize(kSlotCount);
     Slot& slot = slots_[fid % kSlotCount];
     slot.fid = fid;
-    slot.parent = parent;
+    slot.parent = GetDirectoryFid(parent);
     slot.name.assign(name);
   }
 

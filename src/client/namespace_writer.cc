@@ -248,7 +248,9 @@ Task<std::vector<Status>> NamespaceWriter::RemoveBatch(const Caller& caller, Fid
     const std::vector<pb::ItemResult> items = co_await MutateItems(caller, std::move(mutation), batch.size());
     for (size_t position = 0; position < batch.size(); ++position) {
       results[batch[position]] = items[position].error();
-      if (items[position].error() == pb::UNAVAILABLE) single_indexes.push_back(batch[position]);
+      const bool may_be_split =
+          items[position].error() == pb::WRONG_PARTITION && S_ISDIR(entries[batch[position]].type());
+      if (items[position].error() == pb::UNAVAILABLE || may_be_split) single_indexes.push_back(batch[position]);
     }
   }
   TaskScope removals;

@@ -54,7 +54,7 @@ Task<> RestorePrefetcher::Prefetch(pb::HsmFile file, std::string previous_name, 
   const Caller caller(std::move(reader));
   const TimePoint deadline = GetNow() + kRequestTimeout;
   const uint32_t limit = 2 * (context_.config.prefetch_file_count + 1);
-  const Result<DirectoryPage> page = co_await context_.reader.ReadDirectory(
+  const Result<DirectoryPage> page = co_await context_.partitions.ReadDirectory(
       caller, file.parent(), previous_name, Client::Listing::kAttributes, limit, deadline);
   if (!page.ok()) co_return;
   const pb::Hsm request = SelectFiles(context_.config, file, page->entries);

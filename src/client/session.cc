@@ -4,6 +4,7 @@
 
 #include "common/checksum.h"
 #include "common/lease_terms.h"
+#include "common/partitions.h"
 #include "common/retry_delays.h"
 #include "common/transient_errors.h"
 
@@ -32,6 +33,12 @@ constexpr Duration kMaxFailFastDuration = 2s;
 
 bool IsProbeOrAnnouncement(const pb::Revocation& revocation) {
   return (revocation.lease().bits() & ~pb::LEASE_NAMES) == 0;
+}
+
+// A CacheObserver knows no partitions.
+pb::Lease GetObservedLease(pb::Lease lease) {
+  lease.set_fid(GetDirectoryFid(lease.fid()));
+  return lease;
 }
 
 }  // namespace
@@ -80,7 +87,7 @@ Task<Result<pb::MutateResponse>> Session::Mutate(pb::MutateRequest& request, uin
   }
   if (kernel_call_id != 0 || revocations_.GetTaskCount() == unrelated_count) co_return response;
   for (const pb::Revocation& revocation : response->revocations()) {
-    co_await context_.options.observer->InvalidateLease(revocation.lease(), /*kernel_call_id=*/0);
+    co_await context_.options.observer->InvalidateLease(GetObservedLease(revocation.lease()), /*kernel_call_id=*/0);
   }
   co_return response;
 }
@@ -139,6 +146,7 @@ TimePoint Session::AcceptGrant(uint64_t session_id, pb::LeaseGrant& grant, SendT
   // Without a lease on the attributes, the kernel asks for them before each cached read, which can then fail.
   for (pb::Lease& lease : *grant.mutable_leases()) {
     if (HasLostLocks(lease.fid())) lease.set_bits(lease.bits() & ~pb::LEASE_ATTR);
+    if (IsHiddenPartition(lease.fid())) split_directory_shards_.insert(GetShard(GetDirectoryFid(lease.fid())));
   }
   return send_times.first + std::chrono::milliseconds(grant.duration_ms());
 }
@@ -311,7 +319,12 @@ Task<> Session::DropLeases() {
   polls_.CancelAll();
   cache_.Clear();
   acknowledged_sequences_.clear();
-  if (context_.options.observer != nullptr) co_await context_.options.observer->InvalidateShard(shard_);
+  if (context_.options.observer == nullptr) co_return;
+  TaskScope invalidations;
+  for (const ShardId shard : std::exchange(split_directory_shards_, {}))
+    invalidations.Spawn(context_.options.observer->InvalidateShard(shard));
+  co_await context_.options.observer->InvalidateShard(shard_);
+  co_await invalidations.WaitUntilAtMost(0);
 }
 
 Task<> Session::Attach() {
@@ -427,7 +440,7 @@ Task<> Session::Revoke(pb::Revocation revocation, Duration acknowledgement_delay
       page_state = co_await observer->InvalidateContent(fid, version, std::move(ranges));
     }
     const auto call = context_.kernel_call_ids.find(revocation.own_request_id());
-    co_await observer->InvalidateLease(std::move(*revocation.mutable_lease()),
+    co_await observer->InvalidateLease(GetObservedLease(std::move(*revocation.mutable_lease())),
                                        call == context_.kernel_call_ids.end() ? 0 : call->second);
   }
   if (session_id != id_ || term != term_) co_return;

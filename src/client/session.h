@@ -177,7 +177,8 @@ class Session {
   std::vector<uint64_t> acknowledged_sequences_;
   absl::btree_map<uint64_t, uint64_t> live_requests_;  // By request id: the handle sequence of a create, or 0.
   absl::btree_multiset<Fid> pending_unlocks_;
-  bool have_pending_unlocks_changed_ = false;  // Since the last poll.
+  absl::btree_set<ShardId> split_directory_shards_;  // Of the directories whose partitions this shard has leased.
+  bool have_pending_unlocks_changed_ = false;        // Since the last poll.
 
   bool is_running_ = false;
   bool has_expired_ = false;

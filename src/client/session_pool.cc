@@ -4,6 +4,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "client/partition_writer.h"
 #include "common/mutation_routing.h"
 #include "common/transient_errors.h"
 
@@ -76,6 +77,8 @@ Task<Result<pb::MutateResponse>> SessionPool::Mutate(const Caller& caller, pb::M
     RecordAddedNames(request.mutation());  // No subscription can start between this and the choice of the request id.
     Result<pb::MutateResponse> response = co_await session.Mutate(request, caller.kernel_call_id, deadline);
     if (LoadGroupsIfDenied(caller, response.code())) continue;
+    if (response.code() == pb::WRONG_PARTITION && !request.mutation().has_partitions())
+      response = co_await MutateAllPartitions(*this, caller, request.mutation(), deadline);
     is_outcome_known = !IsTransient(response.code());
     co_return response;
   }

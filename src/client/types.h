@@ -95,6 +95,7 @@ struct DirectoryPage {
   std::vector<Entry> entries;  // In byte order of the names, without "." and "..".
   bool is_last_page = false;
   Fid parent = 0;
+  pb::PartitionRange partitions;  // Of a split directory.
 };
 
 struct FileSystemStatistics {

@@ -17,6 +17,7 @@
 #include "cluster/placement.h"
 #include "cluster/units.h"
 #include "common/escape.h"
+#include "common/partitions.h"
 
 namespace firn {
 namespace {
@@ -372,6 +373,7 @@ Status ValidateConfig(const ClusterConfig& config) {
   FIRN_RETURN_IF_ERROR(ValidateNodes(config.nodes));
   if (GetNodesWithRole(config, kMetaRole).empty()) return MakeError("nodes: at least one needs role = \"meta\"");
   FIRN_RETURN_IF_ERROR(RequireRange("shard_count", config.shard_count, 1, kMaxShardCount));
+  FIRN_RETURN_IF_ERROR(RequireRange("split_name_count", config.split_name_count, 0, kMaxSplitNameCount / 2));
   FIRN_RETURN_IF_ERROR(Require(
       config.feature_level >= kFirstFeatureLevel && config.feature_level <= GetHighestFeatureLevel(), "feature_level",
       config.feature_level, fmt::format("this program supports levels from 1 to {}", GetHighestFeatureLevel())));

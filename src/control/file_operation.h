@@ -64,5 +64,6 @@ class FileOperation {
 std::unique_ptr<FileOperation> CreateRemoveOperation(JobContext& context);
 std::unique_ptr<FileOperation> CreateHsmOperation(JobContext& context);
 std::unique_ptr<FileOperation> CreateStateOperation(JobContext& context);
+std::unique_ptr<FileOperation> CreateDirectoryOperation(JobContext& context);
 
 }  // namespace firn

@@ -7,6 +7,7 @@
 #include "meta/namespace/clean_layout.h"
 #include "meta/namespace/import.h"
 #include "meta/namespace/inode_operations.h"
+#include "meta/namespace/partition_steps.h"
 #include "meta/namespace/plan.h"
 #include "meta/namespace/project_moves.h"
 #include "meta/namespace/undelete.h"
@@ -166,13 +167,18 @@ void ShardStateMachine::ApplyNewMutation(pb::MutateCommand& command, pb::Command
     const pb::SetXattr& request = mutation.set_xattr();
     result.set_blocking_intent(intents_.FindOverlap(MakeInodeLease(request.fid(), kAllInodeBits)));
     if (result.blocking_intent() != 0) return;
-    ChangeInode(request.fid(), [&](pb::Inode& inode) { return SetXattr(state_, caller, request, inode); }, result);
+    const auto set = [&](pb::Inode& inode) {
+      if (inode.attributes().has_partitions() && IsAclChange(request)) return pb::WRONG_PARTITION;
+      return SetXattr(state_, caller, request, inode);
+    };
+    ChangeInode(request.fid(), set, result);
   } else if (mutation.has_set_attributes()) {
     // An intent has checked the permissions, and its commit would overwrite the times.
     const pb::SetAttributes& request = mutation.set_attributes();
     result.set_blocking_intent(intents_.FindOverlap(MakeInodeLease(request.fid(), kAllInodeBits)));
     if (result.blocking_intent() != 0) return;
     const auto set = [&](pb::Inode& inode) {
+      if (inode.attributes().has_partitions()) return pb::WRONG_PARTITION;
       return SetAttributes(state_, caller, request, inode, command.has_other_writer());
     };
     ChangeContent(command, request.fid(), set, result);
@@ -205,12 +211,14 @@ void ShardStateMachine::ApplyNewMutation(pb::MutateCommand& command, pb::Command
 }
 
 // A mkdir or an undelete across shards is answered before the intent that creates its inode is committed. The other
-// requests that ignore intents follow an open, which has waited for it.
+// requests that ignore intents follow an open, which has waited for it. A split has copied the directory's flags.
 uint64_t ShardStateMachine::FindPendingCreation(const pb::Hsm& request) const {
   if (state_.entry_version() < pb::COMMAND_VERSION_DELETION_RECORDS) return 0;
   for (const pb::HsmFile& file : request.files()) {
     const uint64_t intent = intents_.FindOverlap(MakeInodeLease(file.fid(), pb::LEASE_PERM));
-    if (intent != 0 && !state_.GetSharedInode(file.fid())) return intent;
+    if (intent == 0) continue;
+    const bool is_split = intents_.GetIntents().at(intent).steps(0).has_split_directory();
+    if (is_split || !state_.GetSharedInode(file.fid())) return intent;
   }
   return 0;
 }

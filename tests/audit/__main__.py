@@ -37,6 +37,8 @@ def run_locally(options: argparse.Namespace) -> int:
     directory = options.directory.resolve()
     directory.mkdir(parents=True)
     cluster = Cluster(options.firn.resolve().parent, directory, dict(local_run.CLUSTER_OPTIONS))
+    if options.split_name_count:
+        cluster.options["split_name_count"] = options.split_name_count
     selected = [fault for fault in faults.FAULTS if not options.only or set(options.only) & {*fault, ":".join(fault)}]
     restores_duration = min(options.duration / 5, MAX_RESTORES_DURATION)
     durations = {"restores": restores_duration, options.profile: options.duration - restores_duration}
@@ -62,6 +64,7 @@ def parse_options() -> argparse.Namespace:
     run = commands.add_parser("run", help="start a local cluster, record under faults, and check; needs root")
     run.add_argument("--directory", type=Path, required=True, help="a new directory for the cluster and the history")
     run.add_argument("--only", nargs="+", metavar="FAULT", help="a kind, a role, KIND:ROLE, or `none`")
+    run.add_argument("--split-name-count", type=int, help="split the directories that have this many names")
     record = commands.add_parser("record", help="run client processes on existing mounts")
     idle = commands.add_parser("idle", help="wait until no request is left, and record the counters")
     finish = commands.add_parser("finish", help="run fsck, read everything, remove everything, and record what is left")

@@ -102,6 +102,8 @@ def manage_cluster(request, options):
     scratch_directory = create_scratch_directory(any(map(request.node.get_closest_marker, ("load", "real_disk"))))
     binary_directory = request.config.getoption("build_directory").resolve() / "bin"
     size_options = SMALL_CLUSTER_OPTIONS if request.config.getoption("small_clusters") else {}
+    if split_name_count := request.config.getoption("split_name_count"):
+        options = {"split_name_count": split_name_count} | options
     cluster = Cluster(binary_directory, scratch_directory, DEFAULT_OPTIONS | size_options | options)
     failure_count = request.session.testsfailed
     LIVE_CLUSTERS.append(cluster)

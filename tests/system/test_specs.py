@@ -42,6 +42,11 @@ DEFECTIVE_VARIANTS = [
     ("parallel_commit", "FIND_BEFORE_REVOCATION", ASSERTION),
     ("parallel_commit", "NO_GRACE_PERIOD", ASSERTION),
     ("parallel_commit", "FINISH_ANY_INDEX", ASSERTION),
+    ("split", "FILTER_BEFORE_LOCK", ASSERTION),
+    ("split", "NO_OWNER_CHECK", ASSERTION),
+    ("split", "EARLY_PARTITIONS", ASSERTION),
+    ("split", "WAITING_PARTITIONS", DEADLOCK),
+    ("split", "RMDIR_OF_OWN_PARTITION", ASSERTION),
     ("old_disk", "NO_CATCH_UP", ASSERTION),
     ("old_disk", "UNCONFIRMED_LEADER", ASSERTION),
 ]

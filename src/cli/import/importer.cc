@@ -289,17 +289,19 @@ Task<Status> Importer::ImportLinkBatch(const ManifestReader& reader, const Manif
 }
 
 // A file that was undeleted or archived again since its import has another object id than MakeObject gives it.
-// All `objects` must be on one shard.
 Task<Status> Importer::EraseUnreferencedObjects(std::vector<pb::ArchiveObject>& objects) {
-  if (objects.empty()) co_return Status();
-  pb::CheckObjectsRequest request;
-  for (const pb::ArchiveObject& object : objects) *request.add_objects() = object.id();
-  const Result<pb::CheckObjectsResponse> response = co_await client_.GetRouter().Call(
-      GetShard(objects.front().id().fid()), methods::kCheckObjects, request, GetNow() + kImportTimeout);
-  FIRN_CO_RETURN_IF_ERROR(response);
-  size_t index = 0;
-  for (pb::ArchiveObject& object : std::exchange(objects, {})) {
-    if (GetVerdict(*response, index++) != pb::VERDICT_GARBAGE) objects.push_back(std::move(object));
+  std::map<ShardId, std::vector<pb::ArchiveObject>> objects_by_shard;
+  for (pb::ArchiveObject& object : std::exchange(objects, {}))
+    objects_by_shard[GetShard(object.id().fid())].push_back(std::move(object));
+  for (auto& [shard, shard_objects] : objects_by_shard) {
+    pb::CheckObjectsRequest request;
+    for (const pb::ArchiveObject& object : shard_objects) *request.add_objects() = object.id();
+    const Result<pb::CheckObjectsResponse> response =
+        co_await client_.GetRouter().Call(shard, methods::kCheckObjects, request, GetNow() + kImportTimeout);
+    FIRN_CO_RETURN_IF_ERROR(response);
+    for (size_t index = 0; pb::ArchiveObject & object : shard_objects) {
+      if (GetVerdict(*response, index++) != pb::VERDICT_GARBAGE) objects.push_back(std::move(object));
+    }
   }
   co_return Status();
 }

@@ -144,6 +144,8 @@ void UpOptions::AddTo(CLI::App& command) {
   AddCount(command, "--meta-threads", &ClusterConfig::meta_thread_count,
            "Handler threads of each metadata server; 0 selects one for each shard");
   command.get_option("--meta-threads")->default_str(std::to_string(GetDefaultMetaThreadCount()));
+  AddCount(command, "--split-name-count", &ClusterConfig::split_name_count,
+           "A directory with this many names is split over the shards; 0 splits none for its size");
   AddCount(command, "--archive-drives", &ClusterConfig::archive_drive_count, "Drives over all archive nodes");
   AddQuantity(command, "--archive-mount-latency", &ClusterConfig::archive_mount_latency, "Time to mount a volume");
   AddQuantity(command, "--archive-seek-time", &ClusterConfig::archive_full_seek_time,
@@ -196,6 +198,8 @@ void UpOptions::AddTo(CLI::App& command) {
              "Opening a released file for reading waits for its restore (default: off)");
   add_switch("restore-on-fault", &ClusterConfig::restore_on_fault,
              "A page fault on released data waits for its restore (default: on)");
+  add_switch("split-hot-directories", &ClusterConfig::split_hot_directories,
+             "A directory that overloads its shard is split (default: off)");
   add_switch("root-squash", &ClusterConfig::root_squash, "The mounts treat uid 0 as nobody (default: off)");
 }
 

@@ -105,6 +105,9 @@ Task<Result<pb::SearchDirectoryResponse>> SearchDirectory(LeaderContext& context
   if (!request.after_name().empty()) co_await Sleep(kPagePause);
   FIRN_CO_RETURN_IF_ERROR(co_await context.ConfirmLeadership());
   pb::SearchDirectoryResponse response;
+  const std::shared_ptr<const pb::Inode> directory = context.GetState().GetSharedInode(request.directory());
+  if (directory && directory->attributes().has_partitions())
+    *response.mutable_partitions() = directory->attributes().partitions();
   int entry_count = 0;
   context.GetState().ScanEntries(request.directory(), request.after_name(), [&](pb::DirectoryEntry& entry) {
     if (++entry_count == kEntriesPerPage) response.set_last_name(entry.name());

@@ -25,8 +25,7 @@ ErrorCode CheckRequest(const ShardState& state, const pb::MutateCommand& command
   const pb::Attributes& attributes = inode.attributes();
   const pb::Hsm& request = command.mutation().hsm();
   const pb::Credentials& caller = command.caller();
-  if (request.verb() == pb::HSM_CHANGE_FLAGS)
-    return IsOwnerOrSuperuser(caller, attributes) ? pb::OK : pb::ACCESS_DENIED;
+  if (request.verb() == pb::HSM_CHANGE_FLAGS) return attributes.has_partitions() ? pb::WRONG_PARTITION : pb::OK;
   if (S_ISDIR(attributes.mode())) return pb::IS_DIRECTORY;
   if (!S_ISREG(attributes.mode())) return pb::INVALID_ARGUMENT;
   if (attributes.link_count() == 0) return pb::STALE;
@@ -106,27 +105,6 @@ ErrorCode RequestRelease(ShardState& state, pb::Inode& inode, const pb::MutateCo
   return error == pb::NOT_ARCHIVED && awaits_rebuild ? pb::UNAVAILABLE : error;
 }
 
-ErrorCode ChangeFlags(ShardState& state, pb::Inode& inode, const pb::MutateCommand& command, const pb::HsmFile& file) {
-  constexpr uint32_t kAllFlags = pb::HSM_NO_ARCHIVE | pb::HSM_NO_RELEASE;
-  const uint32_t old_flags = inode.hsm_flags() & kAllFlags;
-  const uint32_t new_flags = (old_flags | file.set_flags()) & ~file.clear_flags() & kAllFlags;
-  uint32_t user_flags = FromUserFlags(inode.hsm_flags());
-  if (IsSuperuser(command.caller()) || !rules::kFlagsOfUsersAreTracked.AppliesTo(state.entry_version())) {
-    user_flags &= ~file.set_flags();
-  } else {
-    if ((old_flags & ~user_flags & ~new_flags) != 0) return pb::NOT_PERMITTED;
-    const uint32_t added_flags = new_flags & ~old_flags;
-    if (added_flags != 0 && GetPinnedSize(inode) != 0 &&
-        !FitsPinLimits(state, inode, inode.attributes().uid(), command.pin_limits())) {
-      return pb::PIN_LIMIT_EXCEEDED;
-    }
-    user_flags |= added_flags;
-  }
-  inode.set_hsm_flags(new_flags | ToUserFlags(user_flags & new_flags));
-  state.PutInode(inode);
-  return pb::OK;
-}
-
 void RequestCancel(ShardState& state, pb::Inode& inode) {
   if (inode.attributes().action() == pb::ACTION_NONE) return;
   FileActions actions(state, inode);
@@ -168,7 +146,8 @@ pb::ItemResult ApplyItem(ShardState& state, const pb::MutateCommand& command, in
       RequestUnpin(state, *inode, command.caller());
       break;
     case pb::HSM_CHANGE_FLAGS:
-      result.set_error(ChangeFlags(state, *inode, command, request.files(index)));
+      result.set_error(ChangeFlags(state, command.caller(), command.pin_limits(), request.files(index), *inode));
+      if (result.error() == pb::OK) state.PutInode(*inode);
       break;
     default:
       result.set_error(pb::INVALID_ARGUMENT);
@@ -177,6 +156,28 @@ pb::ItemResult ApplyItem(ShardState& state, const pb::MutateCommand& command, in
 }
 
 }  // namespace
+
+ErrorCode ChangeFlags(const ShardState& state, const pb::Credentials& caller, const pb::PinLimits& pin_limits,
+                      const pb::HsmFile& file, pb::Inode& inode) {
+  if (!IsOwnerOrSuperuser(caller, inode.attributes())) return pb::ACCESS_DENIED;
+  constexpr uint32_t kAllFlags = pb::HSM_NO_ARCHIVE | pb::HSM_NO_RELEASE;
+  const uint32_t old_flags = inode.hsm_flags() & kAllFlags;
+  const uint32_t new_flags = (old_flags | file.set_flags()) & ~file.clear_flags() & kAllFlags;
+  uint32_t user_flags = FromUserFlags(inode.hsm_flags());
+  if (IsSuperuser(caller) || !rules::kFlagsOfUsersAreTracked.AppliesTo(state.entry_version())) {
+    user_flags &= ~file.set_flags();
+  } else {
+    if ((old_flags & ~user_flags & ~new_flags) != 0) return pb::NOT_PERMITTED;
+    const uint32_t added_flags = new_flags & ~old_flags;
+    if (added_flags != 0 && GetPinnedSize(inode) != 0 &&
+        !FitsPinLimits(state, inode, inode.attributes().uid(), pin_limits)) {
+      return pb::PIN_LIMIT_EXCEEDED;
+    }
+    user_flags |= added_flags;
+  }
+  inode.set_hsm_flags(new_flags | ToUserFlags(user_flags & new_flags));
+  return pb::OK;
+}
 
 void ApplyRequest(ShardState& state, const pb::MutateCommand& command, pb::MutateResponse& response) {
   for (int index = 0; index < command.mutation().hsm().files_size(); ++index) {

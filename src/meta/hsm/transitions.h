@@ -8,6 +8,10 @@ namespace firn::meta::hsm {
 // Applies command.mutation().hsm(), and adds one item for each file to `response`.
 void ApplyRequest(ShardState& state, const pb::MutateCommand& command, pb::MutateResponse& response);
 
+// Applies the flags of `file` to `inode`, which the caller stores.
+ErrorCode ChangeFlags(const ShardState& state, const pb::Credentials& caller, const pb::PinLimits& pin_limits,
+                      const pb::HsmFile& file, pb::Inode& inode);
+
 // Applies a command that the Coordinator proposed.
 void ApplyCommand(ShardState& state, const pb::HsmCommand& command, pb::HsmResult& result);
 

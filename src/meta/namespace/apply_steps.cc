@@ -6,10 +6,12 @@
 #include "meta/hsm/detached_objects.h"
 #include "meta/hsm/transitions.h"
 #include "meta/namespace/inode_operations.h"
+#include "meta/namespace/partition_steps.h"
 #include "meta/namespace/steps.h"
 #include "meta/namespace/undelete.h"
 #include "meta/state/deletions.h"
 #include "meta/state/parents.h"
+#include "meta/state/partitions.h"
 #include "meta/state/policy_index.h"
 #include "meta/state/projects.h"
 #include "meta/state/xattr_records.h"
@@ -40,7 +42,12 @@ void TouchDirectory(ShardState& state, const pb::Step& step, Fid fid, EntryChang
   RecordEntryChange(state, change, inode);
   if (is_overtaken) inode.clear_mtime_before_removals();
   attributes.set_ctime(GetChangeTime(state, step, attributes));
-  if (change != EntryChange::kRecovery) attributes.set_mtime(attributes.ctime());
+  if (change != EntryChange::kRecovery) {
+    attributes.set_mtime(attributes.ctime());
+    attributes.clear_has_common_mtime();
+  }
+  if (subdirectory_delta != 0 && attributes.has_partitions())
+    attributes.set_partition_version(attributes.partition_version() + 1);
   attributes.set_link_count(attributes.link_count() + subdirectory_delta);
   state.PutInode(inode);
 }
@@ -100,7 +107,8 @@ void UpdateOtherNameHints(const pb::Step::ChangeLinks& change, pb::TieringState&
   }
   // A rename may not tell the old name.
   const auto is_removed = [&change](const pb::HsmFile& hint) {
-    return hint.parent() == change.removed_parent() && (change.old_name().empty() || hint.name() == change.old_name());
+    return hint.parent() == GetRemovedDirectory(change) &&
+           (change.old_name().empty() || hint.name() == change.old_name());
   };
   others.erase(std::remove_if(others.begin(), others.end(), is_removed), others.end());
   if (change.delta() == 0 || others.empty() || !is_removed(tiering.name_hint())) return;
@@ -118,6 +126,7 @@ void UpdateNameHint(const pb::Step::ChangeLinks& change, const Steps& steps, pb:
 
 void ChangeLinks(ShardState& state, const pb::Step& change, const Steps& steps) {
   const pb::Step::ChangeLinks& step = change.change_links();
+  if (IsHiddenPartition(step.fid())) return state.DeleteInode(step.fid());
   pb::Inode inode = GetCheckedInode(state, step.fid());
   if (inode.has_tiering() && rules::kOtherNamesHaveHints.AppliesTo(state.entry_version()))
     UpdateOtherNameHints(step, *inode.mutable_tiering());
@@ -128,6 +137,7 @@ void ChangeLinks(ShardState& state, const pb::Step& change, const Steps& steps) 
   attributes.set_ctime(GetChangeTime(state, change, attributes));
   if (step.new_parent() != 0) attributes.set_parent(step.new_parent());
   UpdateParents(state, step, inode);
+  MergePartitionRemovals(step.removals(), inode);
   std::string deletion_key = RecordDeletion(state, change, inode);
   if (step.new_parent() != 0) attributes.set_sharing_time(change.check_time());
   if (step.has_name_project()) inode.set_may_span_projects(true);
@@ -157,6 +167,7 @@ void ApplySteps(ShardState& state, const Steps& steps, const pb::CheckResults& c
     if (step.has_add_entry()) AddEntry(state, step, check_results.created_fid());
     if (step.has_create_inode()) CreateInode(state, step.create_inode());
     if (step.has_change_links()) ChangeLinks(state, step, steps);
+    if (GetPartitionStepFid(step) != 0) ApplyPartitionStep(state, step);
   }
 }
 

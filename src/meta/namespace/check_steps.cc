@@ -6,8 +6,10 @@
 #include "common/limits.h"
 #include "common/permissions.h"
 #include "meta/namespace/inode_operations.h"
+#include "meta/namespace/partition_steps.h"
 #include "meta/namespace/steps.h"
 #include "meta/state/history.h"
+#include "meta/state/partitions.h"
 
 namespace firn::meta {
 namespace {
@@ -29,7 +31,7 @@ class StepChecker {
       : state_(state), caller_(caller), check_results_(check_results) {}
 
   void CheckRemoveEntry(const pb::Step::RemoveEntry& step) {
-    const std::shared_ptr<const pb::Inode> parent = FindSearchableDirectory(step.parent());
+    const std::shared_ptr<const pb::Inode> parent = FindSearchableDirectory(step.parent(), step.entry().name());
     if (!parent) return;
     const std::optional<pb::DirectoryEntry> entry = state_.GetEntry(step.parent(), step.entry().name());
     if (!entry) {
@@ -44,7 +46,7 @@ class StepChecker {
   }
 
   void CheckAddEntry(const pb::Step::AddEntry& step) {
-    const std::shared_ptr<const pb::Inode> parent = FindSearchableDirectory(step.parent());
+    const std::shared_ptr<const pb::Inode> parent = FindSearchableDirectory(step.parent(), step.entry().name());
     if (!parent) return;
     check_results_.set_target_project(parent->attributes().project());
     const pb::DirectoryEntry entry = state_.GetEntry(step.parent(), step.entry().name()).value_or(pb::DirectoryEntry());
@@ -64,6 +66,8 @@ class StepChecker {
       return;
     }
     const pb::Attributes& attributes = inode->attributes();
+    if (step.delta() < 0 && !IsSameRange(attributes.partitions(), step.partitions()))
+      RecordError(check_results_, pb::WRONG_PARTITION, ErrorPrecedence::kPath);
     if (attributes.uid() == caller_.uid()) check_results_.add_owned_fids(step.fid());
     if (step.new_parent() != 0 && !HasAccess(caller_, attributes, kWriteAccess)) {
       RecordError(check_results_, pb::ACCESS_DENIED, ErrorPrecedence::kWriteAccess);
@@ -118,9 +122,11 @@ class StepChecker {
     check_results_.set_exceeds_target_project(state_.usage().CheckChange(before, after) != pb::OK);
   }
 
-  std::shared_ptr<const pb::Inode> FindSearchableDirectory(Fid fid) {
+  std::shared_ptr<const pb::Inode> FindSearchableDirectory(Fid fid, std::string_view name) {
     std::shared_ptr<const pb::Inode> inode = state_.GetSharedInode(fid);
-    if (!inode) {
+    if (inode ? !OwnsName(state_, inode->attributes(), name) : IsHiddenPartition(fid)) {
+      RecordError(check_results_, pb::WRONG_PARTITION, ErrorPrecedence::kPath);
+    } else if (!inode) {
       RecordError(check_results_, pb::NOT_FOUND, ErrorPrecedence::kPath);
     } else if (!S_ISDIR(inode->attributes().mode())) {
       RecordError(check_results_, pb::NOT_DIRECTORY, ErrorPrecedence::kPath);
@@ -174,6 +180,9 @@ void CheckSteps(ShardState& state, const pb::Credentials& caller, Steps& steps, 
     if (step.has_remove_entry()) checker.CheckRemoveEntry(step.remove_entry());
     if (step.has_add_entry()) checker.CheckAddEntry(step.add_entry());
     if (step.has_change_links()) checker.CheckChangeLinks(step.change_links());
+    if (step.change_links().has_partitions())
+      AddPartitionRemoval(state, step, state.entry_time(), *check_results.mutable_removals());
+    if (GetPartitionStepFid(step) != 0) CheckPartitionStep(state, caller, step, check_results);
     StampStep(state, step);
     if (step.has_create_inode()) creation = step.mutable_create_inode();
   }

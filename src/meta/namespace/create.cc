@@ -2,6 +2,7 @@
 
 #include "common/acl.h"
 #include "common/limits.h"
+#include "common/partitions.h"
 #include "common/permissions.h"
 #include "meta/namespace/plan.h"
 
@@ -57,7 +58,7 @@ void SetOwner(const pb::Credentials& caller, const pb::Attributes& parent, pb::A
 Result<Plan> PlanCreate(const ShardState& state, const pb::Credentials& caller, const pb::Create& create,
                         WallTime now) {
   FIRN_RETURN_IF_ERROR(ValidateCreate(caller, create));
-  pb::Inode inode = MakeInode(create.mode(), create.parent(), now);
+  pb::Inode inode = MakeInode(create.mode(), GetDirectoryFid(create.parent()), now);
   pb::Attributes& attributes = *inode.mutable_attributes();
   // A missing parent is reported when the AddEntry step is checked.
   const std::shared_ptr<const pb::Inode> stored_parent = state.GetSharedInode(create.parent());

@@ -13,6 +13,7 @@
 #include "meta/state/archive_state.h"
 #include "meta/state/deletions.h"
 #include "meta/state/inode_encoding.h"
+#include "meta/state/partitions.h"
 
 namespace firn::meta {
 namespace {
@@ -84,11 +85,16 @@ ErrorCode ImportFiles(ShardState& state, const pb::Credentials& caller, const pb
   const auto is_valid = [&](const pb::Import::File& file) { return IsValidFile(file, request.parent()); };
   if (request.files().empty() || !std::ranges::all_of(request.files(), is_valid)) return pb::INVALID_ARGUMENT;
   std::optional<pb::Inode> parent = state.GetInode(request.parent());
-  if (!parent) return pb::NOT_FOUND;
+  if (!parent) return IsHiddenPartition(request.parent()) ? pb::WRONG_PARTITION : pb::NOT_FOUND;
   if (!S_ISDIR(parent->attributes().mode())) return pb::NOT_DIRECTORY;
+  const auto is_owned = [&](const pb::Import::File& file) {
+    return OwnsName(state, parent->attributes(), file.name());
+  };
+  if (!std::ranges::all_of(request.files(), is_owned)) return pb::WRONG_PARTITION;
 
   const bool are_all_names_new = AreAllNamesNew(state, request);
-  const Fid recorded_parent = rules::kInodesListParents.AppliesTo(state.entry_version()) ? request.parent() : 0;
+  const Fid recorded_parent =
+      rules::kInodesListParents.AppliesTo(state.entry_version()) ? GetDirectoryFid(request.parent()) : 0;
   int64_t created_count = 0;
   pb::DirectoryEntry entry;
   entry.set_type(S_IFREG);
@@ -109,6 +115,7 @@ ErrorCode ImportFiles(ShardState& state, const pb::Credentials& caller, const pb
   }
   if (created_count == 0) return pb::OK;
   RecordEntryChange(state, EntryChange::kAddition, *parent);
+  parent->mutable_attributes()->clear_has_common_mtime();
   parent->mutable_attributes()->set_mtime(state.entry_time());
   parent->mutable_attributes()->set_ctime(state.entry_time());
   state.PutInode(*parent);

@@ -1,6 +1,7 @@
 #include "meta/namespace/plan.h"
 
 #include "common/limits.h"
+#include "common/partitions.h"
 
 namespace firn::meta {
 
@@ -32,7 +33,7 @@ pb::Step::ChangeLinks& Plan::ChangeLinks(Fid fid, uint32_t type, int delta) {
 pb::Step::ChangeLinks& Plan::ChangeLinks(const pb::Step::AddEntry& addition, int delta) {
   const pb::DirectoryEntry& entry = addition.entry();
   pb::Step::ChangeLinks& step = ChangeLinks(entry.fid(), entry.type(), delta);
-  step.set_added_parent(addition.parent());
+  step.set_added_parent(GetDirectoryFid(addition.parent()));
   if (GetShard(addition.parent()) != GetShard(entry.fid())) step.set_added_name(entry.name());
   return step;
 }

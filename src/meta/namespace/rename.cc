@@ -1,5 +1,6 @@
 #include <sys/stat.h>
 
+#include "common/partitions.h"
 #include "meta/namespace/plan.h"
 
 namespace firn::meta {
@@ -46,9 +47,8 @@ Result<Plan> PlanRename(const pb::Rename& rename) {
   if (source.type() == S_IFDIR) move.set_old_name(source.name());
   if (rename.has_target_project()) move.set_new_project(rename.target_project());
   move.set_replaces_file(move.has_new_project() && has_target && source.type() != S_IFDIR);
-  if (source.type() == S_IFDIR && rename.source_parent() != rename.target_parent()) {
-    move.set_new_parent(rename.target_parent());
-  }
+  if (source.type() == S_IFDIR && GetDirectoryFid(rename.source_parent()) != move.added_parent())
+    move.set_new_parent(move.added_parent());
   return plan;
 }
 

@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include "meta/namespace/partition_steps.h"
 #include "meta/state/lease_keys.h"
 
 namespace firn::meta {
@@ -16,8 +17,10 @@ ShardId GetStepShard(const pb::Step& step) {
       return step.create_inode().shard();
     case pb::Step::kChangeLinks:
       return GetShard(step.change_links().fid());
-    default:
+    case pb::Step::kLockDirectoryMoves:
       return kFirstShard;
+    default:
+      return GetShard(GetPartitionStepFid(step));
   }
 }
 
@@ -41,6 +44,7 @@ void AppendChangedLeases(const pb::Step& step, std::vector<pb::Lease>& leases) {
     const bool changes_all = change.delta() < 0 || change.has_new_project();
     leases.push_back(MakeInodeLease(change.fid(), changes_all ? kAllInodeBits : uint32_t{pb::LEASE_ATTR}));
   }
+  if (const Fid fid = GetPartitionStepFid(step); fid != 0) leases.push_back(MakeInodeLease(fid, kAllInodeBits));
   if (step.has_create_inode()) {
     leases.push_back(MakeInodeLease(step.create_inode().inode().attributes().fid(), kAllInodeBits));
   }
@@ -49,6 +53,7 @@ void AppendChangedLeases(const pb::Step& step, std::vector<pb::Lease>& leases) {
 void AppendReadLeases(const pb::Step& step, std::vector<pb::Lease>& leases) {
   AppendEntryLeases(step, pb::LEASE_PERM, leases);
   if (step.has_change_links()) leases.push_back(MakeInodeLease(step.change_links().fid(), kAllInodeBits));
+  if (const Fid fid = GetPartitionStepFid(step); fid != 0) leases.push_back(MakeInodeLease(fid, kAllInodeBits));
 }
 
 bool IsDirectoryEmpty(const ShardState& state, Fid fid) {

@@ -12,7 +12,7 @@ using Steps = google::protobuf::RepeatedPtrField<pb::Step>;
 
 // When several checks fail, the lowest value is reported, on whichever shard it was found. The order is that of Linux.
 enum class ErrorPrecedence : uint32_t {
-  kPath,        // A parent is missing or cannot be searched.
+  kPath,        // A parent is missing, cannot be searched, or is the wrong partition.
   kSourceName,  // The name to remove is not as expected.
   kTargetName,  // The name to add is not as expected.
   kLoop,

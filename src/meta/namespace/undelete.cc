@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "common/partitions.h"
 #include "common/permissions.h"
 #include "common/sparse_map.h"
 #include "meta/hsm/detached_objects.h"
@@ -66,9 +67,10 @@ void CopyMetadata(const pb::Inode& source, pb::Inode& inode) {
   const Fid project = attributes.project();
   CopyPermissions(old_attributes, attributes);
   attributes.clear_fid();
+  attributes.clear_partitions();
   attributes.set_project(project);
   attributes.set_atime(old_attributes.atime());
-  attributes.set_mtime(source.has_mtime_before_removals() ? source.mtime_before_removals() : old_attributes.mtime());
+  attributes.set_mtime(GetMtimeBeforeRemovals(source));
   attributes.set_device(old_attributes.device());
   attributes.set_size(old_attributes.size());
   attributes.set_data_version(GetStoredVersion(old_attributes.data_version()));
@@ -143,12 +145,13 @@ Result<Plan> PlanUndelete(const ShardState& state, const pb::Undelete& request, 
   pb::Step::CreateInode& step = *plan.steps.Add()->mutable_create_inode();
   step.set_shard(GetShard(request.id().fid()));
   *step.mutable_undelete_source()->mutable_request() = request;
+  step.mutable_undelete_source()->mutable_request()->set_parent(GetDirectoryFid(request.parent()));
   pb::Attributes& attributes = *step.mutable_inode()->mutable_attributes();
   attributes.set_link_count(request.type() == S_IFDIR ? 2 : 1);
   if (request.type() == S_IFDIR) {
-    attributes.set_parent(request.parent());
+    attributes.set_parent(GetDirectoryFid(request.parent()));
   } else {
-    step.mutable_inode()->add_parents(request.parent());
+    step.mutable_inode()->add_parents(GetDirectoryFid(request.parent()));
   }
   // A missing parent is reported when the AddEntry step is checked.
   if (const auto parent = state.GetSharedInode(request.parent()))

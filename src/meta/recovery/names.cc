@@ -3,7 +3,10 @@
 
 #include "common/entry_name.h"
 #include "common/limits.h"
+#include "common/permissions.h"
+#include "meta/namespace/partition_steps.h"
 #include "meta/recovery/recovery.h"
+#include "meta/state/partitions.h"
 
 namespace firn::meta {
 namespace {
@@ -53,9 +56,11 @@ Fid FindOrCreateDirectory(ShardState& state, Fid parent, const std::string& name
                           std::string& path) {
   for (uint64_t number = 0;; ++number) {
     const std::string variant = MakeNameVariant(name, number);
+    if (!CheckNameOwner(state, parent, variant).ok()) continue;
     const std::optional<pb::DirectoryEntry> entry = state.GetEntry(parent, variant);
     const std::shared_ptr<const pb::Inode> inode = entry ? state.GetSharedInode(entry->fid()) : nullptr;
     if (entry && !(inode && inode->attributes().uid() == uid && inode->attributes().mode() == mode)) continue;
+    if (inode && inode->attributes().has_partitions()) continue;  // Its new names would be on other shards.
     path += "/" + variant;
     return entry ? entry->fid() : CreateDirectory(state, parent, variant, uid, mode);
   }
@@ -64,24 +69,51 @@ Fid FindOrCreateDirectory(ShardState& state, Fid parent, const std::string& name
 }  // namespace
 
 void RemoveName(ShardState& state, const pb::RecoveryName& name) {
-  const std::optional<pb::DirectoryEntry> entry = state.GetEntry(name.parent(), name.name());
+  const Fid partition = GetPartitionFid(name.parent(), state.shard());
+  const std::optional<pb::DirectoryEntry> entry = state.GetEntry(partition, name.name());
   if (!entry || entry->fid() != name.fid()) return;
   Steps steps;
   pb::Step::RemoveEntry& step = *steps.Add()->mutable_remove_entry();
-  step.set_parent(name.parent());
+  step.set_parent(partition);
   *step.mutable_entry() = *entry;
   ApplySteps(state, steps, {});
 }
 
 pb::RecoveryName AddName(ShardState& state, pb::RecoveryName name) {
-  const std::shared_ptr<const pb::Inode> parent = state.GetSharedInode(name.parent());
+  const Fid partition = GetPartitionFid(name.parent(), state.shard());
+  const std::shared_ptr<const pb::Inode> parent = state.GetSharedInode(partition);
   if (!parent || !S_ISDIR(parent->attributes().mode()) || !ValidateName(name.name()).ok()) return {};
-  const std::optional<pb::DirectoryEntry> entry = state.GetEntry(name.parent(), name.name());
+  if (!OwnsName(state, parent->attributes(), name.name())) {
+    pb::RecoveryName refusal;
+    if (partition == name.parent())
+      refusal.set_owner_shard(GetShard(GetNameOwner(partition, *state.GetDirectoryLayout(partition), name.name())));
+    return refusal;
+  }
+  const std::optional<pb::DirectoryEntry> entry = state.GetEntry(partition, name.name());
   if (entry && entry->fid() != name.fid()) return {};
-  if (!entry) AddEntry(state, name.parent(), name.name(), name.fid(), name.type() == 0 ? S_IFREG : name.type());
+  if (!entry) AddEntry(state, partition, name.name(), name.fid(), name.type() == 0 ? S_IFREG : name.type());
   name.set_project(parent->attributes().project());
   name.set_hsm_flags(parent->hsm_flags());
   return name;
+}
+
+void RestorePartition(ShardState& state, pb::Step::CreatePartition creation) {
+  pb::Inode& inode = *creation.mutable_inode();
+  pb::Attributes& attributes = *inode.mutable_attributes();
+  attributes.set_fid(GetPartitionFid(attributes.parent(), state.shard()));
+  if (std::optional<pb::Inode> stored = state.GetInode(attributes.fid())) {
+    attributes.set_project(stored->attributes().project());
+    CopyPermissions(attributes, *stored->mutable_attributes());
+    stored->set_hsm_flags(inode.hsm_flags());
+    inode = *std::move(stored);
+  }
+  pb::Step step;
+  *step.mutable_create_partition() = std::move(creation);
+  ApplyPartitionStep(state, step);
+}
+
+void DeleteEmptyPartition(ShardState& state, Fid partition) {
+  if (IsHiddenPartition(partition) && IsDirectoryEmpty(state, partition)) state.DeleteInode(partition);
 }
 
 void AddLostFoundName(ShardState& state, const pb::RecoveryName& name, pb::RecoveryResult& result) {

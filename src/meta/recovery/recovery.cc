@@ -110,6 +110,9 @@ void Reconcile(ShardState& state, const pb::RecoveryCommand::Reconcile& command,
   for (const auto& finding : command.added_findings()) AddFinding(state, finding);
   for (const auto& relink : command.relinks()) RelinkInode(state, relink);
   for (const auto& name : command.recorded_names()) RecordFindingName(state, name);
+  for (const auto& bytes : command.restored_partitions())
+    RestorePartition(state, ParseStored<pb::Step::CreatePartition>(bytes));
+  for (const Fid partition : command.deleted_partitions()) DeleteEmptyPartition(state, partition);
   for (const auto& name : command.removed_names()) RemoveName(state, name);
   for (const Fid fid : command.unlinked_fids()) HandleRemovedNames(state, fid);
   for (const auto& name : command.added_names()) *result.add_names() = AddName(state, name);

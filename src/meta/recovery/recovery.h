@@ -51,4 +51,8 @@ pb::RecoveryName AddName(ShardState& state, pb::RecoveryName name);
 // Adds /lost+found/UID/PARENT/NAME or, where a part is taken, a variant of it.
 void AddLostFoundName(ShardState& state, const pb::RecoveryName& name, pb::RecoveryResult& result);
 
+// Creates this shard's partition from the template `creation`, or gives it that layout and those permissions.
+void RestorePartition(ShardState& state, pb::Step::CreatePartition creation);
+void DeleteEmptyPartition(ShardState& state, Fid partition);
+
 }  // namespace firn::meta

@@ -13,6 +13,7 @@
 #include "meta/hsm/records.h"
 #include "meta/state/deletions.h"
 #include "meta/state/history.h"
+#include "meta/state/partitions.h"
 
 namespace firn::meta {
 namespace {
@@ -134,7 +135,7 @@ Task<Result<pb::ListDeletedResponse>> DeletionService::ListDeleted(const CallCon
                                                                    const pb::ListDeletedRequest& request) {
   FIRN_CO_RETURN_IF_ERROR(CheckBatchSize("names", request.names_size()));
   const auto is_removal = [parent = request.parent()](const pb::Step& step) {
-    return step.change_links().removed_parent() == parent && !step.change_links().old_name().empty();
+    return GetRemovedDirectory(step.change_links()) == parent && !step.change_links().old_name().empty();
   };
   FIRN_CO_RETURN_IF_ERROR(co_await WaitForEarlierSteps(is_removal));
   FIRN_CO_RETURN_IF_ERROR(co_await core_.ConfirmLeadership());

@@ -47,12 +47,6 @@ Task<Status> CollectAncestors(LeaderCore& core, Fid fid, TimePoint deadline, std
   co_return Status();
 }
 
-// Reads an inode that does not exist, so that no intent delays the answer.
-Task<Status> CheckShardServes(LeaderCore& core, ShardId shard, TimePoint deadline) {
-  const Result<Fid> parent = co_await FetchParent(core, MakeFid(shard, 0), deadline);
-  co_return parent.code() == pb::STALE ? Status() : parent.status();
-}
-
 // Sets `result` once each shard of `steps` and of the `ancestors` of `new_parent` has answered or failed.
 Task<> ReadNeededShards(LeaderCore& core, const Steps& steps, Fid new_parent, TimePoint deadline,
                         std::set<Fid>& ancestors, Future<Status> result) {
@@ -69,6 +63,12 @@ Task<> ReadNeededShards(LeaderCore& core, const Steps& steps, Fid new_parent, Ti
 }
 
 }  // namespace
+
+// Reads an inode that does not exist, so that no intent delays the answer.
+Task<Status> CheckShardServes(LeaderCore& core, ShardId shard, TimePoint deadline) {
+  const Result<Fid> parent = co_await FetchParent(core, MakeFid(shard, 0), deadline);
+  co_return parent.code() == pb::STALE ? Status() : parent.status();
+}
 
 Task<> TransactionCoordinator::ReadRenameTarget(const pb::Credentials& caller, pb::Rename& rename) {
   const Result<pb::DirectoryEntry> entry = co_await FetchEntry(core_.GetRouter(), caller, rename.target_parent(),

@@ -6,11 +6,13 @@
 #include "meta/state/inode_encoding.h"
 #include "meta/state/layout.h"
 #include "meta/state/parents.h"
+#include "meta/state/partitions.h"
 
 namespace firn::meta {
 namespace {
 
 constexpr int kRecordsPerPage = 1024;
+constexpr size_t kMaxTemplateBytesPerPage = kMiB;
 
 void FindLayoutErrors(const ShardState& state, const pb::Inode& inode, std::vector<std::string>& errors) {
   const pb::Attributes& attributes = inode.attributes();
@@ -54,7 +56,8 @@ void FindLayoutErrors(const ShardState& state, const pb::Inode& inode, std::vect
   }
 }
 
-void AddInode(const ShardState& state, Fid fid, pb::Inode inode, bool lists_parents, pb::ScanShardResponse& response) {
+void AddInode(const ShardState& state, Fid fid, pb::Inode inode, bool is_for_recovery,
+              pb::ScanShardResponse& response) {
   inode.mutable_attributes()->set_fid(fid);
   inode.set_resident_bytes(GetResidentBytes(inode));
   std::vector<std::string> errors = hsm::FindInconsistencies(state, inode);
@@ -67,7 +70,10 @@ void AddInode(const ShardState& state, Fid fid, pb::Inode inode, bool lists_pare
   record.set_resident_bytes(inode.resident_bytes());
   record.set_is_charged_orphan(inode.is_charged_orphan());
   record.mutable_errors()->Add(errors.begin(), errors.end());
-  if (!lists_parents) return;
+  if (inode.attributes().has_partitions()) record.set_partition_hash(ComputePartitionHash(state, inode));
+  if (!is_for_recovery) return;
+  if (inode.attributes().has_partitions() && !inode.attributes().is_partition())
+    record.set_partition_template(MakePartitionTemplate(inode, *state.GetDirectoryLayout(fid)).SerializeAsString());
   *record.mutable_parents() = inode.parents();
   if (inode.overflow_name_count() == 0) return;
   for (const Fid parent : ListParents(state, inode)) {
@@ -121,17 +127,21 @@ Task<Result<pb::ScanShardResponse>> InspectionService::ScanShard(const CallConte
 
   pb::ScanShardResponse response;
   if (table == Table::kInode) response.set_cursor(MakeKey(Table::kEntry));
+  size_t template_bytes = 0;
   state.Scan(begin, GetPrefixEnd(MakeKey(table)), [&](std::string_view key, std::string_view value) {
-    if (response.inodes_size() + response.entries_size() == kRecordsPerPage) {
+    if (response.inodes_size() + response.entries_size() == kRecordsPerPage ||
+        template_bytes > kMaxTemplateBytesPerPage) {
       response.set_cursor(key.data(), key.size());
       return false;
     }
     if (table == Table::kInode) {
       AddInode(state, GetKeyInteger(key, 0), DecodeInode(value), request.is_for_recovery(), response);
+      template_bytes += response.inodes().rbegin()->partition_template().size();
     } else {
       pb::ScanShardResponse::Entry& entry = *response.add_entries();
       entry.set_parent(GetKeyInteger(key, 0));
       *entry.mutable_entry() = ShardState::DecodeEntry(key, value);
+      entry.set_is_misplaced(!CheckNameOwner(state, entry.parent(), entry.entry().name()).ok());
     }
     return true;
   });

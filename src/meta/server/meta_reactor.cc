@@ -5,6 +5,7 @@
 #include "cluster/quota_methods.h"
 #include "cluster/reclamation_methods.h"
 #include "cluster/session_report.h"
+#include "cluster/split_methods.h"
 #include "meta/membership/map_group.h"
 #include "meta/recovery/methods.h"
 #include "meta/txn/methods.h"
@@ -80,6 +81,7 @@ LeaderDispatcher<Component> MetaReactor::MakeDispatcher(Selector get_component) 
             if (shard == nullptr) return pb::NOT_LEADER;
             const Result<Leader*> leader = shard->GetLeader();
             if (!leader.ok()) return leader.status();
+            (*leader)->splitter.RecordRequest(context.queue_time);
             // These work while the shard does not serve, and check the history themselves where they must.
             if constexpr (!std::is_same_v<Component, HistoryService> && !std::is_same_v<Component, InspectionService> &&
                           !std::is_same_v<Component, RecoveryService>) {
@@ -122,6 +124,10 @@ void MetaReactor::RegisterMethods() {
   participant.Register(methods::kGetParent, &TransactionParticipant::GetParent);
   participant.Register(methods::kFindIntent, &TransactionParticipant::FindIntent);
   participant.Register(methods::kFinishIntent, &TransactionParticipant::Finish);
+
+  auto splitter = MakeDispatcher<DirectorySplitter>(&Leader::splitter);
+  splitter.Register(methods::kSplitDirectory, &DirectorySplitter::Split);
+  splitter.Register(methods::kReportOwnerChange, &DirectorySplitter::ReportOwnerChange);
 
   auto chunks = MakeDispatcher<ChunkService>(&Leader::chunks);
   chunks.Register(methods::kListChunks, &ChunkService::ListChunks);

@@ -7,6 +7,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/partitions.h"
 #include "meta/batch_size.h"
 #include "meta/state/parents.h"
 
@@ -64,7 +65,7 @@ Task<Status> ParentRecorder::RecordPage() {
                if (entry.type() == S_IFDIR) return true;
                pb::RecordParents::Name& name = *pages[GetShard(entry.fid())].add_names();
                name.set_fid(entry.fid());
-               name.set_parent(GetKeyInteger(key, 0));
+               name.set_parent(GetDirectoryFid(GetKeyInteger(key, 0)));
                return true;
              });
   for (const auto& [shard, page] : pages) {

@@ -6,6 +6,7 @@
 
 #include "cluster/meta_methods.h"
 #include "cluster/quota_methods.h"
+#include "common/partitions.h"
 #include "common/retry_delays.h"
 #include "meta/quota/commands.h"
 #include "meta/state/lease_keys.h"
@@ -78,6 +79,14 @@ Task<Status> ProjectPropagator::PropagatePage(Fid directory, pb::Propagation pro
     if (GetShard(entry.fid()) != core_.GetShardId()) requests.push_back(RequestInheritance(directory, entry));
     return ++name_count < kNamesPerEntry;
   });
+  const std::shared_ptr<const pb::Inode> inode = core_.GetState().GetSharedInode(directory);
+  if (inode && !inode->attributes().is_partition() && propagation.after_name().empty()) {
+    for (const Fid partition : ListHiddenPartitions(directory, inode->attributes().partitions())) {
+      pb::DirectoryEntry entry;
+      entry.set_fid(partition);
+      requests.push_back(RequestInheritance(directory, std::move(entry)));
+    }
+  }
   page.set_is_last_page(name_count < kNamesPerEntry);
   for (const Result<pb::Empty>& response : co_await WhenAll(std::move(requests))) FIRN_CO_RETURN_IF_ERROR(response);
   FIRN_CO_RETURN_IF_ERROR(co_await WaitForSnapshots(GetNow() + kRequestTimeout));
@@ -134,7 +143,7 @@ Task<Result<pb::Empty>> ProjectPropagator::UpdateProject(const pb::InheritProjec
     FIRN_CO_RETURN_IF_ERROR(project);
     const bool is_unchanged = *project == inode->attributes().project();
     // Without a change, the command only queues a review. One review then serves many names.
-    const bool needs_review = request.parent() != 0 && HasDeferredReview(*inode);
+    const bool needs_review = request.parent() != 0 && (HasDeferredReview(*inode) || IsHiddenPartition(fid));
     if (is_unchanged && !needs_review) co_return pb::Empty();
     pb::Command command;
     *command.mutable_quota()->mutable_inherit() = quota::MakeInheritCondition(inode->attributes());
@@ -187,7 +196,7 @@ Task<Result<Fid>> ProjectPropagator::FetchProject(const pb::InheritProjectReques
   lookup.set_name(request.name());
   const auto name =
       co_await core_.GetRouter().Call(GetShard(lookup.parent()), methods::kLookup, lookup, GetNow() + kRequestTimeout);
-  if (name.code() != pb::STALE) FIRN_CO_RETURN_IF_ERROR(name);
+  if (name.code() != pb::STALE && name.code() != pb::WRONG_PARTITION) FIRN_CO_RETURN_IF_ERROR(name);
   // If the file has lost the name, its rename has put it into the right project.
   if (!name.ok() || name->entry().fid() != inode.fid()) co_return inode.project();
   const Fid project = name->parent_permissions().project();

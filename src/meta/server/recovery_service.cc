@@ -6,6 +6,7 @@
 
 #include "archive/archive_methods.h"
 #include "archive/imported_volume.h"
+#include "common/partitions.h"
 #include "common/permissions.h"
 #include "meta/batch_size.h"
 #include "meta/hsm/detached_objects.h"
@@ -271,7 +272,7 @@ Task<Result<pb::FindNamesResponse>> RecoveryService::FindNames(const CallContext
     if (is_directory ? !request.includes_directories() : !std::ranges::binary_search(request.fids(), entry.fid()))
       return true;
     pb::RecoveryName& name = is_directory ? *response.add_directory_names() : *response.add_file_names();
-    name.set_parent(GetKeyInteger(key, 0));
+    name.set_parent(GetDirectoryFid(GetKeyInteger(key, 0)));
     name.set_name(entry.name());
     name.set_fid(entry.fid());
     return true;

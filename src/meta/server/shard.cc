@@ -78,6 +78,7 @@ void Shard::Apply(uint64_t index, std::string_view command_bytes, WriteBatch& ba
   if (command.has_recovery()) return;  // The other services start again after it.
   if (!outcome.effects.changed_actions.empty()) leader_->coordinator->HandleEffects(outcome.effects);
   leader_->locks.HandleApplied(command, outcome.effects);
+  leader_->splitter.HandleApplied(command);
   leader_->tiering.HandleEffects(outcome.effects);
   leader_->orphans.HandleEffects(outcome.effects);
   leader_->undelete_marker.HandleEffects(outcome.effects);

@@ -9,6 +9,7 @@
 #include "meta/server/backup_service.h"
 #include "meta/server/chunk_service.h"
 #include "meta/server/deletion_service.h"
+#include "meta/server/directory_splitter.h"
 #include "meta/server/history_service.h"
 #include "meta/server/inspection_service.h"
 #include "meta/server/layout_cleaner.h"
@@ -36,6 +37,7 @@ struct Leader {
   std::unique_ptr<hsm::Coordinator> coordinator = hsm::Coordinator::Create(core);
   TransactionCoordinator transactions{core};
   TransactionParticipant participant{core};
+  DirectorySplitter splitter{core, transactions};
   ReleaseService releases{core, *coordinator};
   TieringService tiering{core, *coordinator, releases};
   ReadService reads{core, tiering};

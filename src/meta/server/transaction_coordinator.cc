@@ -5,6 +5,7 @@
 
 #include "cluster/meta_methods.h"
 #include "common/retry_delays.h"
+#include "meta/namespace/partition_steps.h"
 #include "meta/state/deletions.h"
 #include "meta/txn/methods.h"
 
@@ -68,6 +69,10 @@ Task<Result<LeaderCore::Applied>> TransactionCoordinator::Run(pb::Command& comma
   if (prepared.ok()) {
     *mutate.mutable_check_results() = transaction.prepare.check_results();
     transaction.decision.set_coordinator_index(core_.GetAppliedIndex() + 1);
+    if (mutate.check_results().has_removals()) {
+      pb::PartitionRemovals& removals = *transaction.decision.mutable_removals() = mutate.check_results().removals();
+      for (const pb::Step& step : mutate.steps()) AddPartitionRemoval(core_.GetState(), step, GetWallTime(), removals);
+    }
     for (pb::Step& step : *mutate.mutable_steps()) SetNameSequence(transaction.decision, step);
     *mutate.mutable_decision() = transaction.decision;
     applied = co_await core_.Propose(command, transaction.deadline);

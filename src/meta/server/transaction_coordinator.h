@@ -10,6 +10,9 @@
 
 namespace firn::meta {
 
+// Succeeds once `shard` has answered a read that no intent delays.
+Task<Status> CheckShardServes(LeaderCore& core, ShardId shard, TimePoint deadline);
+
 // Drives the changes that span shards, by two-phase commit with presumed abort.
 //
 // The order of waits is what rules out deadlock: first the directory-move lock, if a directory changes its parent;
@@ -28,6 +31,9 @@ class TransactionCoordinator {
 
   // Prepares the remote steps of `command`, and proposes it with the local ones. After an error nothing changed.
   Task<Result<LeaderCore::Applied>> Run(pb::Command& command, const pb::MoveTicket& ticket);
+
+  // In split_transaction.cc. Fails with ALREADY_EXISTS for a split directory. After an error nothing changed.
+  Task<Status> SplitDirectory(Fid directory, pb::PartitionRange range);
 
   Task<Result<pb::ResolveResponse>> Resolve(const CallContext& context, const pb::ResolveRequest& request);
 
@@ -67,6 +73,9 @@ class TransactionCoordinator {
                                                 TimePoint deadline);
   Task<> FinishParallelCommit(uint64_t staged_index, pb::Decision decision, bool commit);
   Task<> RecoverStagedIntent(uint64_t index, pb::PrepareRequest staged);
+
+  // Adds the intents that it has taken to `decision`, also if it fails.
+  Task<Status> PreparePartitions(uint64_t own_index, pb::Decision& decision);
 
   // Leaves the local steps in `steps`.
   Task<Status> PrepareRemoteSteps(Transaction& transaction, Steps& steps);

@@ -7,6 +7,7 @@
 
 #include "meta/state/archive_state.h"
 #include "meta/state/history.h"
+#include "meta/state/partitions.h"
 #include "meta/state/versions.h"
 #include "meta/state/xattr_records.h"
 
@@ -21,6 +22,8 @@ constexpr size_t kBytesPerQueuePosition = 1024;
 
 constexpr Duration kMaxRecentFileAge = 10min;
 constexpr Duration kMaxDeletionPause = 1min;
+// Marks an index of a hidden partition's log, whose removals of a name follow all those on the directory's own shard.
+constexpr uint64_t kPartitionSequenceBit = uint64_t{1} << 63;
 
 std::string MakeQueueKey(int queue, uint64_t sequence) {
   return MakeKey(Table::kDeletionQueue, static_cast<uint8_t>(queue), sequence);
@@ -135,8 +138,11 @@ std::string RecordDeletion(ShardState& state, const pb::Step& change, pb::Inode&
   if (state.entry_version() < pb::COMMAND_VERSION_FORMAT_3_REVISED) record.clear_name_sequence();
   record.set_time(change.has_check_time() ? change.check_time() : state.entry_time());
   record.set_purge_clock_ns(state.header().purge_clock_ns());
+  // A gap stands for any names, and the logs of two partitions have no order.
+  if (IsHiddenPartition(step.removed_parent()) && (is_skipped || record.name_sequence() != 0))
+    record.set_name_sequence(is_skipped ? UINT64_MAX : record.name_sequence() | kPartitionSequenceBit);
   if (is_skipped) {
-    RecordGap(state, step.removed_parent(), std::move(record));
+    RecordGap(state, GetRemovedDirectory(step), std::move(record));
     return {};
   }
   if (attributes.xattr_version() != 0) *record.mutable_xattrs() = ReadXattrs(state, attributes);
@@ -146,7 +152,7 @@ std::string RecordDeletion(ShardState& state, const pb::Step& change, pb::Inode&
   std::string value = record.SerializeAsString();
   record.unsafe_arena_release_inode();
 
-  std::string key = MakeDeletionKey(step.removed_parent(), step.old_name(), sequence);
+  std::string key = MakeDeletionKey(GetRemovedDirectory(step), step.old_name(), sequence);
   const DeletionQueue queue = ChooseQueue(inode, state.entry_time());
   PutExpiringRecord(state, queue, key, std::move(value));
   if (attributes.link_count() == 0 && inode.has_deleted_links()) {
@@ -156,6 +162,7 @@ std::string RecordDeletion(ShardState& state, const pb::Step& change, pb::Inode&
 }
 
 void SetNameSequence(const pb::Decision& decision, pb::Step& step) {
+  if (step.change_links().has_partitions()) *step.mutable_change_links()->mutable_removals() = decision.removals();
   if (step.change_links().old_name().empty() || decision.coordinator_index() == 0) return;
   const ShardId shard = GetShard(step.change_links().removed_parent());
   uint64_t sequence = shard == decision.transaction().shard() ? decision.coordinator_index() : 0;
@@ -169,10 +176,13 @@ void RecordEntryChange(const ShardState& state, EntryChange change, pb::Inode& d
   if (change == EntryChange::kAddition) directory.clear_mtime_before_removals();
   if (change == EntryChange::kAddition || change == EntryChange::kRecovery) return directory.clear_deletion_count();
   if (state.entry_version() < pb::COMMAND_VERSION_DELETION_RECORDS) return;
-  const WallTime mtime = directory.attributes().mtime();
-  if (!directory.has_mtime_before_removals()) directory.set_mtime_before_removals(mtime);
-  if (mtime < state.entry_time() - kMaxDeletionPause.count()) directory.clear_deletion_count();
-  if (change == EntryChange::kDeletion) directory.set_deletion_count(directory.deletion_count() + 1);
+  directory.set_mtime_before_removals(GetMtimeBeforeRemovals(directory));
+  directory.set_deletion_count(GetRecentDeletionCount(directory, state.entry_time()) +
+                               (change == EntryChange::kDeletion ? 1 : 0));
+}
+
+uint64_t GetRecentDeletionCount(const pb::Inode& directory, WallTime now) {
+  return directory.attributes().mtime() < now - kMaxDeletionPause.count() ? 0 : directory.deletion_count();
 }
 
 void RecordPermissionChange(const ShardState& state, const pb::Attributes& previous, pb::Attributes& inode) {

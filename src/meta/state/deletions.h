@@ -31,13 +31,19 @@ pb::DeletionId DecodeDeletionKey(std::string_view key);
 // or an empty string if the step leaves none or only a gap. The caller stores the inode.
 std::string RecordDeletion(ShardState& state, const pb::Step& change, pb::Inode& inode);
 
-// For a `step` that removes a name: notes where the log of that name's shard has the transaction of `decision`.
+// For a `step` that removes a name: notes where the log of that name's shard has the transaction of `decision`, and
+// what the other partitions of a removed directory have contributed.
 void SetNameSequence(const pb::Decision& decision, pb::Step& step);
 
 enum class EntryChange : uint8_t { kDeletion, kRenameFrom, kAddition, kRecovery };
 
 // Notes in `directory` what its undelete needs to know about `change`. Precedes the update of its mtime.
 void RecordEntryChange(const ShardState& state, EntryChange change, pb::Inode& directory);
+inline WallTime GetMtimeBeforeRemovals(const pb::Inode& directory) {
+  return directory.has_mtime_before_removals() ? directory.mtime_before_removals() : directory.attributes().mtime();
+}
+// Inode.deletion_count, or 0 after a long pause.
+uint64_t GetRecentDeletionCount(const pb::Inode& directory, WallTime now);
 
 // Sets Attributes.sharing_time if `inode` is a directory that may admit users whom it did not with `previous`.
 void RecordPermissionChange(const ShardState& state, const pb::Attributes& previous, pb::Attributes& inode);

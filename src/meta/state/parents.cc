@@ -6,6 +6,7 @@
 #include <set>
 
 #include "common/command_rules.h"
+#include "meta/state/partitions.h"
 
 namespace firn::meta {
 namespace {
@@ -40,18 +41,18 @@ void AddOverflowCount(ShardState& state, pb::Inode& inode, Fid parent, int delta
 // Keeps the list full, so that it is complete again once the names fit.
 void UpdateWithOverflow(ShardState& state, const pb::Step::ChangeLinks& step, pb::Inode& inode) {
   if (step.added_parent() != 0) AddOverflowCount(state, inode, step.added_parent(), 1);
-  if (step.removed_parent() == 0) return;
-  if (GetOverflowCount(state, inode, step.removed_parent()) > 0)
-    return AddOverflowCount(state, inode, step.removed_parent(), -1);
-  const auto removed = std::ranges::find(*inode.mutable_parents(), step.removed_parent());
+  if (GetRemovedDirectory(step) == 0) return;
+  if (GetOverflowCount(state, inode, GetRemovedDirectory(step)) > 0)
+    return AddOverflowCount(state, inode, GetRemovedDirectory(step), -1);
+  const auto removed = std::ranges::find(*inode.mutable_parents(), GetRemovedDirectory(step));
   if (removed == inode.mutable_parents()->end()) return;
   // A scan from the start would pass the deletion markers of all earlier replacements.
-  for (const Fid first_parent : {step.removed_parent(), Fid{0}}) {
+  for (const Fid first_parent : {GetRemovedDirectory(step), Fid{0}}) {
     ScanOverflow(state, inode, first_parent, [&](Fid parent) {
       *removed = parent;
       return false;
     });
-    if (*removed != step.removed_parent()) return AddOverflowCount(state, inode, *removed, -1);
+    if (*removed != GetRemovedDirectory(step)) return AddOverflowCount(state, inode, *removed, -1);
   }
 }
 
@@ -109,7 +110,7 @@ void UpdateParents(ShardState& state, const pb::Step::ChangeLinks& step, pb::Ino
   if (link_count <= 1) ClearOverflow(state, inode);  // A restore removes any number of names in one step.
   if (begins_overflow || inode.overflow_name_count() != 0) return UpdateWithOverflow(state, step, inode);
   if (link_count == 0 || (link_count == 1 && step.added_parent() != 0)) parents.Clear();
-  const auto removed = std::ranges::find(parents, step.removed_parent());
+  const auto removed = std::ranges::find(parents, GetRemovedDirectory(step));
   // In a list with fewer entries than names, the last entry of a directory may stand for several.
   const bool had_all_names = parents.size() >= int64_t{link_count} - step.delta();
   if (removed != parents.end() && (had_all_names || std::ranges::count(parents, *removed) > 1)) parents.erase(removed);

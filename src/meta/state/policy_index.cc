@@ -6,6 +6,7 @@
 #include "common/command_rules.h"
 #include "common/limits.h"
 #include "meta/state/archive_state.h"
+#include "meta/state/partitions.h"
 #include "meta/state/pins.h"
 
 namespace firn::meta {
@@ -114,17 +115,17 @@ uint64_t GetLastUseSeconds(const pb::Inode& inode) {
 void SetNameHint(pb::Inode& inode, Fid parent, std::string_view name) {
   if (parent == 0) return;
   pb::HsmFile& hint = *inode.mutable_tiering()->mutable_name_hint();
-  hint.set_parent(parent);
+  hint.set_parent(GetDirectoryFid(parent));
   hint.set_name(std::string(name.substr(0, kMaxNameLength)));
 }
 
 void OfferNameHint(const ShardState& state, pb::Inode& inode, const pb::HsmFile& file) {
   const auto& parents = inode.parents();
   if (rules::kNameHintsAreKeptCurrent.AppliesTo(state.entry_version()) && file.parent() != 0) {
-    const bool is_current = GetShard(file.parent()) == state.shard()
-                                ? state.GetEntry(file.parent(), file.name()).value_or(pb::DirectoryEntry()).fid() ==
-                                      inode.attributes().fid()
-                                : parents.empty() || std::ranges::count(parents, file.parent()) != 0;
+    const Fid owner = FindLocalOwner(state, file.parent(), file.name());
+    const bool is_current =
+        owner != 0 ? state.GetEntry(owner, file.name()).value_or(pb::DirectoryEntry()).fid() == inode.attributes().fid()
+                   : parents.empty() || std::ranges::count(parents, file.parent()) != 0;
     if (!is_current) return;
   }
   SetNameHint(inode, file.parent(), file.name());

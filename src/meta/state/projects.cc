@@ -39,6 +39,7 @@ void ChangeProject(ShardState& state, pb::Inode& inode, Fid project, bool needs_
 }
 
 void QueueProjectReview(ShardState& state, const pb::Inode& file) {
+  if (file.attributes().is_partition()) return AddPropagation(state, file.attributes().fid(), false);
   if (!file.may_span_projects() || file.attributes().link_count() == 0) return;
   AddPropagation(state, file.attributes().fid(), /*needs_parent_project=*/true);
 }

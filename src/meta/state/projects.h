@@ -16,7 +16,8 @@ void ChangeProject(ShardState& state, pb::Inode& inode, Fid project, bool needs_
 // a review has read theirs, and the result is true. The caller stores `inode`.
 bool DeferProjectExit(ShardState& state, pb::Inode& inode, Fid project);
 
-// For a file one of whose directories has changed its project, or whose names have changed.
+// For a file one of whose directories has changed its project, or whose names have changed. The same for a hidden
+// partition, whose subdirectories may have taken a project from its directory that it has never had itself.
 void QueueProjectReview(ShardState& state, const pb::Inode& file);
 
 }  // namespace firn::meta

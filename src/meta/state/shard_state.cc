@@ -55,7 +55,7 @@ uint32_t GetChangedBits(const pb::Inode& before, const pb::Inode& after) {
   const auto get_permissions = [](const pb::Inode& inode) {
     const pb::Attributes& attributes = inode.attributes();
     return std::tuple(attributes.mode(), attributes.uid(), attributes.gid(), attributes.xattr_version(),
-                      attributes.project(), std::string_view(attributes.access_acl()),
+                      attributes.project(), attributes.has_partitions(), std::string_view(attributes.access_acl()),
                       std::string_view(attributes.default_acl()));
   };
   const auto get_layout = [](const pb::Inode& inode) {
@@ -85,6 +85,7 @@ ShardState::ShardState(ShardId shard, KeyValueStore& store) : shard_(shard), sto
 
 void ShardState::Reload() {
   decoded_inodes_.fill({});
+  decoded_layouts_.fill({});
   pb::ShardHeader initial_header;
   initial_header.set_format_version(kShardFormatVersion);
   header_ = GetRecord<pb::ShardHeader>(MakeKey(Table::kHeader)).value_or(initial_header);
@@ -153,6 +154,7 @@ void ShardState::Write(std::string key, std::optional<std::string> value) {
     const Fid fid = GetKeyInteger(key, 0);
     if (DecodedInode& slot = GetDecodedInodeSlot(fid); slot.fid == fid) slot = {};
   }
+  if (key.starts_with(static_cast<char>(Table::kDirectoryLayout))) decoded_layouts_.fill({});
   if (rules::kVisibleRecordsCountAsChanges.AppliesTo(entry_version_) && IsVisibleRecord(key, entry_version_))
     mutable_header();
   writes_.insert_or_assign(std::move(key), std::move(value));
@@ -222,6 +224,7 @@ void ShardState::DeleteInode(Fid fid) {
   if (const auto previous = GetSharedInode(fid)) {
     usage_.RecordChange(fid, GetCharge(*previous), {});
     UpdateReclamationIndex(*this, previous->attributes(), false);
+    if (previous->attributes().has_partitions()) Delete(MakeKey(Table::kDirectoryLayout, fid));
     if (rules::kPinTotalsCoverAllInodes.AppliesTo(entry_version_))
       UpdatePinTotals(*this, *previous, pb::Inode::default_instance());
   }
@@ -236,6 +239,15 @@ Fid ShardState::AllocateFid() {
   }
   mutable_header().set_last_fid_sequence(header_.last_fid_sequence() + 1);
   return MakeFid(shard_, header_.last_fid_sequence());
+}
+
+std::shared_ptr<const pb::DirectoryLayout> ShardState::GetDirectoryLayout(Fid fid) const {
+  auto& [slot_fid, layout] = decoded_layouts_[fid % decoded_layouts_.size()];
+  if (std::exchange(slot_fid, fid) != fid || !layout) {
+    layout = std::make_shared<pb::DirectoryLayout>(
+        GetRecord<pb::DirectoryLayout>(MakeKey(Table::kDirectoryLayout, fid)).value_or(pb::DirectoryLayout()));
+  }
+  return layout;
 }
 
 pb::DirectoryEntry ShardState::DecodeEntry(std::string_view key, std::string_view value) {

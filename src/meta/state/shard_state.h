@@ -94,6 +94,8 @@ class ShardState {
   void PutEncodedInode(Fid fid, std::string bytes);
   void DeleteInode(Fid fid);
   Fid AllocateFid();
+  // Of a split directory or a partition. The layout of any other inode is empty.
+  std::shared_ptr<const pb::DirectoryLayout> GetDirectoryLayout(Fid fid) const;
 
   std::optional<pb::DirectoryEntry> GetEntry(Fid parent, std::string_view name) const;
   // Visits the entries with names above `after_name` until the visitor returns false.
@@ -141,6 +143,7 @@ class ShardState {
   Overlay prefetched_;  // Hidden by writes_.
   // A direct-mapped cache. A write drops the inode and only a directory is put back, so it holds mostly directories.
   mutable std::array<DecodedInode, 509> decoded_inodes_;
+  mutable std::array<std::pair<Fid, std::shared_ptr<const pb::DirectoryLayout>>, 127> decoded_layouts_;
   std::map<ChunkId, int64_t> chunk_reference_deltas_;
   UsageTable usage_{*this};
   Effects effects_;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "meta/namespace/partition_steps.h"
 #include "meta/state/deletions.h"
 #include "meta/state/lease_keys.h"
 
@@ -124,7 +125,7 @@ std::optional<IntentTable::Lock> IntentTable::GetLock(const pb::Step& step) {
     case pb::Step::kLockDirectoryMoves:
       return Lock{};
     default:
-      return std::nullopt;
+      return Lock{GetPartitionStepFid(step), {}};
   }
 }
 

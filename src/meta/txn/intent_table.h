@@ -14,7 +14,7 @@ namespace firn::meta {
 // The prepared parts of cross-shard transactions: the only locks in a shard. Durable, and mirrored in memory on every
 // replica. An intent is identified by the log index of its prepare; 0 means none.
 //
-// An intent locks the names that it adds or removes, and the inodes whose links it changes. Locking an
+// An intent locks the names that it adds or removes, and the inodes and partitions that it changes. Locking an
 // inode conflicts with locking any name in it. Directory-move locks do not conflict here; see MoveLockQueue.
 class IntentTable {
  public:

@@ -1,7 +1,10 @@
 #include "sim/cluster/linearizability.h"
 
+#include <sys/stat.h>
+
 #include <algorithm>
 #include <array>
+#include <set>
 
 #include <absl/container/flat_hash_set.h>
 
@@ -26,7 +29,25 @@ struct Step {
 
 bool IsMissingError(ErrorCode code) { return code == pb::NOT_FOUND || code == pb::STALE; }
 
-void AddObservations(const Operation& operation, std::vector<Step>& steps) {
+// The partitions of a split directory are read at different instants, so each name has its own, as N1 says.
+void AddSplitPageObservations(const Operation& listing, const std::set<std::string>& all_names,
+                              std::vector<Step>& steps) {
+  const std::vector<DirectoryPage::Entry>& entries = listing.page.entries;
+  auto entry = entries.begin();
+  for (auto name = all_names.upper_bound(listing.name); name != all_names.end(); ++name) {
+    if (entry == entries.end() && !listing.page.is_last_page) break;
+    const DirectoryPage::Entry* listed = entry != entries.end() && entry->name == *name ? &*entry++ : nullptr;
+    const auto holds = [parent = listing.parent, name = *name, listed](const NamespaceModel& model) {
+      const Fid fid = model.FindEntry(parent, name);
+      return listed == nullptr ? fid == 0 : fid == listed->fid && model.IsDirectory(fid) == S_ISDIR(listed->type);
+    };
+    steps.push_back({&listing, listing.end, holds});
+  }
+  if (entry != entries.end() || entries.size() > listing.limit || (entries.empty() && !listing.page.is_last_page))
+    ReportViolation("a page is empty, too long or out of order: {}", listing.ToString());
+}
+
+void AddObservations(const Operation& operation, const std::set<std::string>& all_names, std::vector<Step>& steps) {
   const auto add = [&](auto holds) { steps.push_back({&operation, operation.end, std::move(holds)}); };
   const auto add_attributes = [&](const pb::Attributes& attributes) {
     add([&attributes](const NamespaceModel& model) { return model.MatchesAttributes(attributes); });
@@ -50,7 +71,11 @@ void AddObservations(const Operation& operation, std::vector<Step>& steps) {
   } else if (code == pb::ACCESS_DENIED) {
     add([&operation](const NamespaceModel& model) { return model.IsSearchDenied(operation); });
   } else if (operation.kind == OperationKind::kList && code == pb::OK) {
-    add([&operation](const NamespaceModel& model) { return model.MatchesPage(operation); });
+    if (operation.page.partitions.count() != 0) {
+      AddSplitPageObservations(operation, all_names, steps);
+    } else {
+      add([&operation](const NamespaceModel& model) { return model.MatchesPage(operation); });
+    }
     for (const DirectoryPage::Entry& entry : operation.page.entries) {
       if (entry.attributes.fid() != 0) add_attributes(entry.attributes);
     }
@@ -62,11 +87,13 @@ void AddObservations(const Operation& operation, std::vector<Step>& steps) {
 
 std::vector<Step> MakeSteps(const History& history, Duration lease_duration) {
   std::vector<Step> steps;
+  std::set<std::string> all_names;
+  for (const Operation& operation : history) all_names.insert({operation.name, operation.target_name});
   for (const Operation& operation : history) {
     if (IsNamespaceChange(operation.kind) && operation.applied_at) {
       steps.push_back({&operation, operation.GetVisibleTime(*operation.applied_at, lease_duration), nullptr});
     } else if (!IsFaultError(operation.code) && !operation.is_error_explained) {
-      AddObservations(operation, steps);
+      AddObservations(operation, all_names, steps);
     }
   }
   return steps;

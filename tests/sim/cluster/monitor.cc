@@ -12,6 +12,7 @@
 #include "cluster/placement.h"
 #include "common/checksum.h"
 #include "common/coding.h"
+#include "common/partitions.h"
 #include "data/data_methods.h"
 #include "meta/state/deletions.h"
 #include "meta/state/inode_encoding.h"
@@ -135,6 +136,7 @@ void Monitor::ObserveMutation(const Message& message, const pb::MutateRequest& r
   uint32_t id = request.caller().gid();
   if (mutation.has_set_lock() || mutation.set_attributes().has_mtime()) return;
   if (mutation.has_set_quota() || mutation.has_set_project()) return;
+  if (mutation.has_update_directory() && !mutation.update_directory().has_set_attributes()) return;
   if (mutation.has_hsm()) {
     if (mutation.hsm().verb() == pb::HSM_CANCEL) cancelled_files_.insert(mutation.hsm().files(0).fid());
     return;
@@ -211,6 +213,7 @@ std::optional<const Operation*> Monitor::ObserveOneRoundCommit(ShardId shard, co
     const auto table = static_cast<meta::Table>(change.key.front());
     if (table == meta::Table::kIntent) {
       const auto intent = ParseStored<pb::PrepareRequest>(change.value);
+      intent_operation_ids_[{shard, change.key}] = intent.caller().gid();
       if (!intent.no_wait()) continue;
       const pb::TransactionId& id = intent.transaction();
       OneRoundCommit& commit = one_round_commits_[{id.shard(), id.term(), id.sequence()}];
@@ -232,11 +235,15 @@ void Monitor::ObserveBatch(ShardId shard, const WriteBatch& batch) {
   std::map<Fid, std::optional<pb::Inode>> earlier_inodes;
   const std::optional<const Operation*> one_round_cause = ObserveOneRoundCommit(shard, batch);
   const Operation* cause = one_round_cause.value_or(nullptr);
+  const Operation* intent_cause = nullptr;
   for (const WriteBatch::Operation& change : batch.operations) {
     const auto table = static_cast<meta::Table>(change.key.front());
     if (table == meta::Table::kInode) {
       const Fid fid = meta::GetKeyInteger(change.key, 0);
       earlier_inodes.emplace(fid, mirror.FindInode(fid));
+    } else if (table == meta::Table::kIntent && change.kind == WriteBatch::Kind::kDelete) {
+      const auto id = intent_operation_ids_.extract({shard, change.key});
+      if (id && id.mapped() != 0) intent_cause = &history_.at(id.mapped() - 1);
     } else if (table == meta::Table::kDetachedObject && change.kind == WriteBatch::Kind::kPut) {
       // From the expiry on, the purge may start at any moment.
       const Fid owner = ParseStored<pb::DetachedObject>(change.value).owner();
@@ -262,7 +269,9 @@ void Monitor::ObserveBatch(ShardId shard, const WriteBatch& batch) {
     const std::optional<pb::Inode> inode = mirror.FindInode(fid);
     CheckInodeChange(fid, earlier_inode, inode);
     if (!inode) continue;
-    attributes_.AddVersion(inode->attributes(), cause);
+    const bool is_split = inode->attributes().has_partitions();
+    if (is_split && earlier_inode && !earlier_inode->attributes().has_partitions()) ++split_count_;
+    attributes_.AddVersion(inode->attributes(), is_split && cause == nullptr ? intent_cause : cause);
     usage_.RecordProject(*inode, world_.GetNow());
   }
 }

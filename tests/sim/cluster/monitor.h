@@ -45,6 +45,7 @@ class Monitor {
   const UndeleteModel& GetUndeletes() const { return undeletes_; }
   const UsageModel& GetUsage() const { return usage_; }
   uint64_t GetCompactionCount() const { return compaction_count_; }
+  uint64_t GetSplitCount() const { return split_count_; }
   // Whether a file has named `object`, and no shard has requested its purge.
   bool IsLive(const ObjectId& object) const {
     return named_objects_.contains(object) && !purged_objects_.contains(object);
@@ -107,6 +108,8 @@ class Monitor {
   int64_t begun_restore_count_ = 0;
   int64_t swap_count_ = 0;
   uint64_t compaction_count_ = 0;
+  uint64_t split_count_ = 0;
+  std::map<std::pair<ShardId, std::string>, uint32_t> intent_operation_ids_;  // By the key of each intent.
   bool is_archive_damaged_ = false;
   bool was_disk_full_ = false;
   // Outdated copies that a shard on old disks has replaced by a current one.

@@ -20,6 +20,7 @@ class NamespaceModel {
   void Apply(const Operation& operation);
 
   bool Exists(Fid fid) const { return inodes_.contains(fid); }
+  bool IsDirectory(Fid fid) const;
   // False if the directory does not exist.
   bool IsSearchDenied(const Operation& lookup) const;
   // 0 if there is no such name.
@@ -38,7 +39,6 @@ class NamespaceModel {
     Fid parent;  // Of a directory.
   };
 
-  bool IsDirectory(Fid fid) const;
   bool HasEntries(Fid directory) const;
   bool IsWithin(Fid fid, Fid ancestor) const;
   void AddRemovalErrors(Fid fid, bool expects_directory, std::vector<ErrorCode>& errors) const;

@@ -192,6 +192,13 @@ void AddBackend(Random& random, Scenario& scenario) {
   }
 }
 
+void ForceSplits(Random& random, Scenario& scenario) {
+  scenario.config.split_name_count = random.ChooseOneOf({1, 2, 4});
+  scenario.config.shard_count = std::max(scenario.config.shard_count, 2U);
+  scenario.max_shard_count = std::max(scenario.max_shard_count, scenario.config.shard_count);
+  scenario.name_count += scenario.config.split_name_count;
+}
+
 ProcessClock DrawClock(const Scenario& scenario, Random& random) {
   if (!scenario.has_clock_skew) return {};
   return {.monotonic_offset = random.GetDuration(-59min, 100h),

@@ -70,6 +70,9 @@ Scenario DrawScenario(Random& random);
 void MaximizeContention(Random& random, Scenario& scenario);
 // Gives the archive nodes of `scenario` a back end.
 void AddBackend(Random& random, Scenario& scenario);
+
+// Changes `scenario` so that most directories are split during the faults, and then gain names on other shards.
+void ForceSplits(Random& random, Scenario& scenario);
 ProcessClock DrawClock(const Scenario& scenario, Random& random);
 ProcessClock DrawClientClock(const Scenario& scenario, Random& random);
 

@@ -8,6 +8,7 @@
 #include "admin/status.h"
 #include "archive/archive_server.h"
 #include "cluster/placement.h"
+#include "common/partitions.h"
 #include "data/data_server.h"
 #include "meta/meta_server.h"
 #include "mover/capacity_reporter.h"
@@ -49,6 +50,7 @@ Scenario DrawAndStartServers(World& world, SimulationOptions options) {
   Scenario scenario = DrawScenario(world.GetRandom());
   if (options.is_contended) MaximizeContention(world.GetRandom(), scenario);
   if (options.has_backend) AddBackend(world.GetRandom(), scenario);
+  if (options.splits_directories) ForceSplits(world.GetRandom(), scenario);
   spdlog::warn("{}", scenario.ToString());
   world.GetScheduler().SetPreemptionProbability(scenario.preemption_probability);
   world.GetFabric().GetConditions().max_latency = scenario.network.max_latency;
@@ -217,9 +219,13 @@ class Simulation {
   }
 
   std::string DescribeRecords(std::initializer_list<meta::Table> tables) const {
+    const pb::Attributes root = monitor_.GetMirror(kFirstShard).FindInode(kRootFid).value_or(pb::Inode()).attributes();
     for (ShardId shard = kFirstShard; shard <= scenario_.max_shard_count; ++shard) {
       for (const meta::Table table : tables) {
-        const size_t expected_count = shard == kFirstShard && table == meta::Table::kInode ? 1 : 0;
+        const bool has_root = root.has_partitions() ? shard <= GetLastShard(root.partitions()) : shard == kFirstShard;
+        const bool is_root_table =
+            table == meta::Table::kInode || (table == meta::Table::kDirectoryLayout && root.has_partitions());
+        const size_t expected_count = has_root && is_root_table ? 1 : 0;
         const size_t count = monitor_.GetMirror(shard).CountRecords(table);
         if (count != expected_count)
           return fmt::format("shard {} has {} records in table '{}'", shard, count, static_cast<char>(table));
@@ -289,10 +295,11 @@ class Simulation {
     using enum meta::Table;
     WaitUntil(
         [this] {
-          return DescribeRecords({kInode,         kEntry,          kExtent,        kChunk,         kOrphan,
-                                  kIntent,        kDecision,       kAction,        kTemporaryFile, kPurge,
-                                  kPurgeByObject, kLock,           kPolicy,        kDeletion,      kDeletionQueue,
-                                  kLastLink,      kDetachedObject, kLayoutCleanup, kReclamation,   kOverflowParent});
+          return DescribeRecords({kInode,          kEntry,          kExtent,        kChunk,         kOrphan,
+                                  kIntent,         kDecision,       kAction,        kTemporaryFile, kPurge,
+                                  kPurgeByObject,  kLock,           kPolicy,        kDeletion,      kDeletionQueue,
+                                  kLastLink,       kDetachedObject, kLayoutCleanup, kReclamation,   kOverflowParent,
+                                  kDirectoryLayout});
         },
         kBackgroundWorkTimeout);
     WaitUntil([this] { return DescribeLeftovers(); }, kBackgroundWorkTimeout);
@@ -328,7 +335,7 @@ class Simulation {
                        erasure_checker_.GetRepackedVolumeCount(), sum_calls(is_undelete),
                        sum_calls(
                            [&](const Operation& call) { return is_undelete(call) && monitor_.WasReleased(call.fid); }),
-                       download_count},
+                       download_count, monitor_.GetSplitCount()},
             .trace_hash = world_.GetScheduler().GetTraceHash()};
   }
 

@@ -2,6 +2,7 @@
 
 #include <span>
 
+#include "common/partitions.h"
 #include "sim/cluster/violation.h"
 
 namespace firn::sim {
@@ -16,6 +17,7 @@ void UsageModel::CheckUsage(ShardId shard) {
     const pb::Inode inode = *mirror.FindInode(meta::GetKeyInteger(key, 0));
     const pb::Attributes& file = inode.attributes();
     if (file.fid() >= header.count_cursor() || (file.link_count() == 0 && !inode.is_charged_orphan())) return;
+    if (file.is_partition()) return;
     Totals& totals = expected[{file.uid(), file.gid(), file.project()}];
     ++totals.files;
     totals.bytes += S_ISREG(file.mode()) ? static_cast<int64_t>(file.size()) : 0;
@@ -37,7 +39,8 @@ void UsageModel::CheckUsage(ShardId shard) {
 void UsageModel::CheckEnforcement(ShardId shard, const Operation& call, uint64_t new_size, ErrorCode error) const {
   const bool is_creation = call.kind == OperationKind::kCreate;
   if ((error != pb::OK && error != pb::QUOTA_EXCEEDED) || (!is_creation && !IsContentChange(call.kind))) return;
-  const pb::Inode inode = GetMirror(shard).FindInode(is_creation ? call.parent : call.fid).value();
+  const pb::Inode inode =
+      GetMirror(shard).FindInode(is_creation ? GetPartitionFid(call.parent, shard) : call.fid).value();
   const pb::Attributes& file = inode.attributes();
   const bool is_charged = file.link_count() != 0 || inode.is_charged_orphan();
   const uint64_t added_bytes = is_creation || new_size <= file.size() ? 0 : new_size - (is_charged ? file.size() : 0);
@@ -69,9 +72,14 @@ void UsageModel::RecordProject(const pb::Inode& inode, TimePoint now) {
 
 std::set<Fid> UsageModel::ListProjects(Fid fid, const Operation& call) const {
   std::set<Fid> projects;
-  for (const auto& [time, project] : project_changes_.at(fid)) {
-    if (time < call.start) projects.clear();
-    if (time <= call.end) projects.insert(project);
+  for (const auto& [partition, changes] : project_changes_) {
+    if (GetDirectoryFid(partition) != fid) continue;
+    std::set<Fid> partition_projects;
+    for (const auto& [time, project] : changes) {
+      if (time < call.start) partition_projects.clear();
+      if (time <= call.end) partition_projects.insert(project);
+    }
+    projects.merge(partition_projects);
   }
   return projects;
 }
@@ -121,6 +129,14 @@ std::string UsageModel::DescribeUnfinishedWork(ShardId shard_count) const {
 
 std::string UsageModel::DescribeWrongProject(ShardId shard) const {
   std::string problem;
+  GetMirror(shard).ScanTable(Table::kDirectoryLayout, [&](std::string_view key, std::string_view /*value*/) {
+    const auto get_project = [this](Fid fid) {
+      return GetMirror(GetShard(fid)).FindInode(fid).value_or(pb::Inode()).attributes().project();
+    };
+    const Fid partition = meta::GetKeyInteger(key, 0);
+    if (get_project(partition) != get_project(GetDirectoryFid(partition)))
+      problem = fmt::format("partition {} is not in the project of its directory", FormatFid(partition));
+  });
   GetMirror(shard).ScanTable(Table::kEntry, [&](std::string_view key, std::string_view value) {
     const Fid fid = meta::ShardState::DecodeEntry(key, value).fid();
     const Fid expected =

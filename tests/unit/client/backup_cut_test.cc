@@ -3,6 +3,7 @@
 #include <list>
 
 #include "client_fixture.h"
+#include "common/partitions.h"
 #include "meta/recovery/methods.h"
 #include "meta/state_machine.h"
 #include "meta/txn/methods.h"
@@ -17,7 +18,10 @@ constexpr ShardId kTargetShard = kFirstShard + 2;
 // The parameter is the shard that takes its snapshot before the change. The other is asked only after the change.
 class BackupCutTest : public ClientTest, public testing::WithParamInterface<ShardId> {
  protected:
-  void Configure() override { config_.shard_count = kTargetShard; }
+  void Configure() override {
+    config_.shard_count = kTargetShard;
+    config_.feature_level = kSplitDirectoriesLevel;
+  }
 
   void SetUp() override {
     ClientTest::SetUp();
@@ -120,6 +124,13 @@ TEST_P(BackupCutTest, NewDirectoryHasBothItsNameAndItsInodeOrNeither) {
     return Status();
   });
   EXPECT_EQ(GetRestoredAttributes(created).fid() == created, CountNames(source_directory, "new") == 1);
+}
+
+TEST_P(BackupCutTest, SplitDirectoryHasAllItsPartitionsOrNone) {
+  BackUpAround([this] { return Run(first_, first_->SplitDirectory(root_, source_directory)); });
+  const Fid partition = GetPartitionFid(source_directory, kTargetShard);
+  EXPECT_EQ(GetRestoredAttributes(source_directory).has_partitions(),
+            GetRestoredAttributes(partition).has_partitions());
 }
 
 // The participant takes its snapshot with the intent, and commits that afterwards. The coordinator comes last.

@@ -1,0 +1,54 @@
+# Split directories
+
+2027-01-10. One directory was one shard, and so one thread: 3,000 library clients reached 32,000 operations a second in it, however many
+cores the cluster had. [The design](../docs/split-directories.md) gives a directory hidden partitions on other shards, once, and moves no name.
+
+## Decisions
+
+| Question | Chosen | Alternatives |
+| --- | --- | --- |
+| Do names move? | No. A Bloom filter of the earlier names keeps them on the directory's shard | Moving them means a migration of entries, leases and intents, and leaves each moved name remote from its inode |
+| A partition's FID | Computed from the directory's and the shard's number | Allocated FIDs need a lookup wherever a stored reference is followed, also in a backup. With the same FID on each shard, a FID no longer tells where a request goes |
+| What do stored references name? | The directory | With a partition there, every path, header and deletion record depends on a layout, which a recovery from the archive does not have |
+| The protocol | One transaction, whose first intent is on the directory | A `PREPARING` state has its own recovery, fsck rules and backup cut. Intents already have them |
+| The order of the intents | The directory's shard first; the others give up instead of waiting | In ascending order, a partition would be prepared before its filter exists |
+| Who stores the layout? | Every partition | With the filter only on the directory's shard, a client whose layout predates a restored backup could create a name twice |
+| `mtime` | The latest of any partition, with a mark for a time that was set | One shared time makes each create a transaction. Without the mark, a future time from `utimensat` would hide later changes |
+| The link count | Two readings with equal versions, or else a transaction | A plain sum can count a renamed subdirectory twice or not at all, and `find` then skips directories |
+| `chmod` and `rmdir` | Sent as for a whole directory; the refusal tells the client to make a transaction | Asking first costs each whole directory a request |
+| The size of a directory | Counted at random additions, about 12 times for each `split_name_count` | A stored counter changes each directory's inode, and is missing in older ones |
+
+A filter has one byte for each name, and is built while one log entry is applied. That limits a split to 131,072 names, twice the size
+at which it starts.
+
+## Renames
+
+A rename between partitions is a one-round commit, and leaves the name remote from its inode. Three ways to avoid that were considered:
+
+- **Hash the stem of the name.** Built. `x.tmp`, `.x.a1B2c3` and `x` share a partition, which covers writes that end with a rename.
+- **Keep the new name on the old partition, with a forwarding entry at its owner.** The owner must still refuse a second create of that name,
+  so both shards log an entry, and each lookup takes a further request.
+- **Choose a temporary name on the target's partition.** The program chooses the name, not the client.
+
+`client_load` renames to unrelated names, so the figures below are the worst case.
+
+## Measurements
+
+`client_load mix --directories 1`, 600 clients and 16 shards on a busy machine, for each operation:
+
+| | Log entries | Busiest shard thread | All shard threads |
+| --- | --- | --- | --- |
+| Whole | 0.42 | 28 µs | 55 µs |
+| Split | 1.3 | 13 µs | 270 µs |
+
+The automatic triggers are off until a quiet machine has confirmed the gain.
+
+## Checks
+
+| Check | Result |
+| --- | --- |
+| `specs/split.pml` | Passes; each of five broken variants fails |
+| `firn_sim --split`, 515 seeds with 3,584 splits and 7,200 faults | No failure |
+| The audit with `--split-name-count 4` | No violation |
+
+A page of a split directory is not one instant, which POSIX does not demand. So the simulator checks each name of such a page alone, as the audit does.

@@ -1,0 +1,186 @@
+#include <sys/stat.h>
+
+#include <fmt/format.h>
+
+#include "client_fixture.h"
+#include "cluster/split_methods.h"
+#include "common/partitions.h"
+#include "meta/txn/methods.h"
+
+namespace firn {
+namespace {
+
+constexpr ShardId kShardCount = 4;
+constexpr ShardId kOwnShard = 2;
+
+class SplitDirectoryTest : public ClientTest {
+ protected:
+  void Configure() override {
+    config_.shard_count = kShardCount;
+    config_.feature_level = kSplitDirectoriesLevel;
+  }
+
+  void SetUp() override {
+    ClientTest::SetUp();
+    directory_ = CreateDirectory(first_, "directory", kOwnShard);
+  }
+
+  Status Split() { return Run(first_, first_->SplitDirectory(root_, directory_)); }
+  pb::Attributes GetAttributes(Host& host) { return Run(host, host->GetAttributes(root_, directory_))->attributes; }
+  Task<Result<pb::Attributes>> CreateNode(Host& host, std::string_view name) {
+    return host->CreateNode(root_, directory_, name, 0644);
+  }
+
+  // Returns a new name whose partition is on `shard`.
+  std::string FindName(ShardId shard) {
+    pb::DirectoryLayout layout;
+    *layout.mutable_partitions() = ChoosePartitionRange(directory_, kShardCount);
+    while (true) {
+      std::string name = fmt::format("name{}", ++name_count_);
+      if (GetShard(GetNameOwner(directory_, layout, name)) == shard) return name;
+    }
+  }
+
+  Fid directory_ = 0;
+  int name_count_ = 0;
+};
+
+TEST_F(SplitDirectoryTest, LayoutIsFetchedOnceAndOnlyForASplitDirectory) {
+  EXPECT_EQ(CountRequests(second_, CreateNode(second_, "old")), 1);
+  EXPECT_OK(Split());
+  EXPECT_EQ(CountRequests(second_, second_->Unlink(root_, directory_, "old")), 1);
+  EXPECT_EQ(CountRequests(second_, CreateNode(second_, FindName(1))), 3);
+  for (ShardId shard = kFirstShard; shard <= kShardCount; ++shard)
+    EXPECT_EQ(CountRequests(second_, CreateNode(second_, FindName(shard))), 1);
+}
+
+TEST_F(SplitDirectoryTest, RenameOfATemporaryNameNeedsNoTransaction) {
+  EXPECT_OK(Split());
+  int prepare_count = 0;
+  filter_ = [&](const sim::Message& message) {
+    prepare_count += message.method == methods::kPrepare.id ? 1 : 0;
+    return true;
+  };
+  for (ShardId shard = kFirstShard; shard <= kShardCount; ++shard) {
+    const std::string name = FindName(shard);
+    EXPECT_EQ(GetShard(Run(first_, CreateNode(first_, name + ".tmp"))->fid()), shard);
+    EXPECT_OK(Run(first_, first_->Rename(root_, directory_, name + ".tmp", directory_, name)));
+  }
+  EXPECT_EQ(prepare_count, 0);
+}
+
+TEST_F(SplitDirectoryTest, CachedAbsenceEndsWithTheSplit) {
+  const std::string name = FindName(1);
+  world_.RunFor(2s);
+  for (int count = 0; count < 20; ++count)
+    EXPECT_EQ(Run(second_, second_->Lookup(root_, directory_, name)).code(), pb::NOT_FOUND);
+  EXPECT_OK(Split());
+  EXPECT_OK(Run(first_, CreateNode(first_, name)));
+  GetAttributes(second_);
+  EXPECT_OK(Run(second_, second_->Lookup(root_, directory_, name)));
+}
+
+TEST_F(SplitDirectoryTest, PagesHaveEachNameOnceAndInOrder) {
+  std::set<std::string> names;
+  for (int index = 0; index < 400; ++index) {
+    if (index == 100) EXPECT_OK(Split());
+    EXPECT_OK(Run(first_, CreateNode(first_, *names.insert(std::to_string(index)).first)));
+  }
+  for (const uint32_t limit : {1, 7, 100, 1024}) {
+    std::vector<std::string> listed_names = {""};
+    for (bool is_last_page = false; !is_last_page;) {
+      const DirectoryPage page =
+          *Run(second_, second_->ReadDirectory(root_, directory_, listed_names.back(), Client::Listing::kNames, limit));
+      EXPECT_LE(page.entries.size(), limit);
+      for (const DirectoryPage::Entry& entry : page.entries) listed_names.push_back(entry.name);
+      is_last_page = page.is_last_page;
+    }
+    EXPECT_TRUE(std::ranges::equal(std::span(listed_names).subspan(1), names)) << limit;
+  }
+}
+
+TEST_F(SplitDirectoryTest, LinkCountIsExactBesideRenamesBetweenPartitions) {
+  EXPECT_OK(Split());
+  std::array names = {FindName(1), FindName(kShardCount)};
+  EXPECT_OK(Run(first_, first_->CreateDirectory(root_, directory_, names[0], 0777)));
+  world_.GetFabric().SetDelayFunction([](const sim::Message& message) {
+    return message.method == methods::kGetInode.id && message.reactor_key == kFirstShard ? Duration(37ms) : 0ms;
+  });
+  bool is_stopping = false;
+  const auto rename_until_stopped = [&]() -> Task<> {
+    while (!is_stopping) {
+      EXPECT_OK(co_await first_->Rename(root_, directory_, names[0], directory_, names[1]));
+      std::swap(names[0], names[1]);
+    }
+  };
+  first_.process->Spawn(rename_until_stopped());
+  for (int count = 0; count < 30; ++count) EXPECT_EQ(GetAttributes(second_).link_count(), 3);
+  is_stopping = true;
+  world_.RunFor(2s);
+}
+
+TEST_F(SplitDirectoryTest, SplitWhoseLeaderFailsBeforeTheDecisionIsRepeated) {
+  sim::Process& leader = GetLeader(kOwnShard);
+  bool has_prepared = false;
+  filter_ = [&](const sim::Message& message) {
+    has_prepared |= message.method == methods::kPrepare.id;
+    return true;
+  };
+  const auto result = world_.Start(*first_.process, first_->SplitDirectory(root_, directory_));
+  ASSERT_TRUE(world_.RunUntil([&] { return has_prepared; }, 5s));
+  leader.Kill();
+  ASSERT_TRUE(world_.RunUntil([&] { return result->has_value(); }, 30s));
+  EXPECT_OK(**result);
+  EXPECT_EQ(GetAttributes(second_).partitions().count(), kShardCount);
+  for (ShardId shard = kFirstShard; shard <= kShardCount; ++shard)
+    EXPECT_OK(Run(second_, CreateNode(second_, FindName(shard))));
+}
+
+TEST_F(SplitDirectoryTest, OnlyTheOwnerMaySplit) {
+  EXPECT_EQ(Run(first_, first_->SplitDirectory(Caller(1000, 1000), directory_)).code(), pb::NOT_PERMITTED);
+  EXPECT_FALSE(GetAttributes(first_).has_partitions());
+}
+
+class EarlierLevelTest : public SplitDirectoryTest {
+  void Configure() override {
+    SplitDirectoryTest::Configure();
+    config_.feature_level = kSplitDirectoriesLevel - 1;
+    config_.split_name_count = 1;
+  }
+};
+
+TEST_F(EarlierLevelTest, NoDirectoryIsSplit) {
+  EXPECT_OK(Run(first_, CreateNode(first_, "file")));
+  EXPECT_EQ(Split().code(), pb::NOT_SUPPORTED);
+  world_.RunFor(2s);
+  EXPECT_FALSE(GetAttributes(first_).has_partitions());
+}
+
+// The parameter tells whether the creates overload the shard.
+class HotDirectoryTest : public SplitDirectoryTest, public testing::WithParamInterface<bool> {
+  void Configure() override {
+    SplitDirectoryTest::Configure();
+    config_.split_hot_directories = true;
+  }
+};
+
+TEST_P(HotDirectoryTest, DirectoryIsSplitOnlyIfRequestsQueue) {
+  world_.GetFabric().GetQueueConditions().request_cost = GetParam() ? 300us : 0us;
+  const TimePoint end_time = world_.GetNow() + 2500ms;
+  const auto create_until_end = [&]() -> Task<> {
+    while (world_.GetNow() < end_time) {
+      const std::string name = std::to_string(++name_count_);
+      EXPECT_OK(co_await CreateNode(first_, name));
+      co_await Sleep(20ms);
+    }
+  };
+  for (int count = 0; count < 128; ++count) first_.process->Spawn(create_until_end());
+  world_.RunFor(5s);
+  EXPECT_GT(name_count_, 5000);
+  EXPECT_EQ(GetAttributes(second_).has_partitions(), GetParam());
+}
+
+INSTANTIATE_TEST_SUITE_P(Overload, HotDirectoryTest, testing::Bool());
+
+}  // namespace
+}  // namespace firn
