@@ -154,6 +154,22 @@ def test_mount_helper_mounts_read_only(shared_cluster, tmp_path):
 
 
 @requires_root
+def test_mount_all_skips_a_mounted_directory(shared_cluster, tmp_path):
+    """mount(8) finds the helper in /sbin, which a private mount namespace replaces."""
+    (tmp_path / "fstab").write_text(f"firn {shared_cluster.mounts[0]} firn _netdev 0 0\n")
+    shutil.copy(DEPLOY_DIRECTORY / "mount.firn", tmp_path)
+    (tmp_path / "firn").symlink_to(shared_cluster.binary_directory / "firn")
+
+    def run_mount(argument):
+        script = 'mount --bind "$0" /sbin && mount --fstab "$0/fstab" "$1"'
+        command = ["unshare", "--mount", "sh", "-c", script, tmp_path, argument]
+        return subprocess.run(command, capture_output=True, text=True, timeout=60)
+
+    assert run_mount("-a").returncode == 0
+    assert "is already mounted" in run_mount(shared_cluster.mounts[0]).stderr
+
+
+@requires_root
 def test_mount_helper_turns_restores_off_for_its_mount_only(shared_cluster, tmp_path):
     content = shared_cluster.create_released_file("released", 100_000)
     with run_mount_helper(shared_cluster, tmp_path, "no_restore_on_read,colocate_directories") as result:
