@@ -190,8 +190,12 @@ for the drop of its pages, and a writeback is buffered without reading the size 
 
 That brings back the search that the probe had removed, but as the slow path that finds every waiter: a file that is stalled for less than 8 s never starts it. It costs one read of
 `status` for each thread, on workers. The first version took any blocked call on a path for a waiter if the file's name was cached, even one on another file system. Without a
-request of its thread, the path must now end in that name. A waiter that only this search finds counts from the previous one, so it can disturb the writers up to 8 s early. Such a `fchmod` then gives `EAGAIN` if
-the buffered part of the write needs longer than the rest of its 25 s. The search among the file's callers stays, because the throttle and a blocked directory need a waiter within 3 s.
+request of its thread, the path must now end in that name. A waiter that only this search finds counts from the previous one, so it can disturb the writers up to 8 s early. The search among the file's callers stays, because the throttle and a blocked directory need a waiter within 3 s.
+
+**A write that was not cut short.** That `fchmod` then gave `EAGAIN` in each run, which was first put down to the 64 MiB in the write buffer, and the test was made to accept it. A log of the requests showed
+another cause. The test's buffer was untouched memory, and the kernel ends a request at each page that is not resident, so the write arrived in parts of 4,048 and 48 bytes. Only a full
+request could end a call. A waiter of 13 s also lifts the buffer's limit, so all 250 MiB were buffered by 18 s, and the `fchmod` had to commit them. A short request of a call of over 1 MiB now ends it too.
+The test demands success again, and takes 21 to 23 s. On a link that needs over 14 s for 64 MiB, the call still fails.
 
 **The slow `link`** did not reproduce. Another process's `link` behind 150 synchronous writers took 13.7 to 15.6 s in four runs, and its `chmod` 13.9 and 14.4 s, half of them with six busy loops on each core.
 From reading, a waiter that five searches in a row find runnable loses its age. Keeping the age was rejected: a thread that repeats one `lseek` would then seem to wait for ever.

@@ -210,11 +210,11 @@ OTHER_PROCESS_CALLS = {
     ],
 )
 def test_call_of_another_process_ends_behind_a_large_write(stopped_cluster, callers, waiter):
-    """The write alone would take over 35 s."""
+    """The write alone would take over 35 s. Its buffer is not resident, so the kernel splits it at each page."""
     cluster = stopped_cluster
     cluster.denies_tracing = callers == "untraceable"
-    program = "import os, sys; descriptor = int(sys.argv[1]); print(); input()\n"
-    program += f"try: {OTHER_PROCESS_CALLS[waiter]}; print(0)\nexcept OSError as error: print(error.errno)"
+    program = "import os, sys; descriptor = int(sys.argv[1]); print(); input(); "
+    program += f"{OTHER_PROCESS_CALLS[waiter]}; print('done')"
     with start_with_slow_uploads(cluster), time_calls(cluster) as calls:
         (cluster.mounts[1] / "a/b/c").mkdir(parents=True)
         descriptor = calls.open_file(cluster.mounts[0] / "file", os.O_CREAT | os.O_WRONLY)
@@ -225,9 +225,7 @@ def test_call_of_another_process_ends_behind_a_large_write(stopped_cluster, call
         start_blocking_call(os.write, descriptor, bytes(250 * MIB))
         time.sleep(1)
         os.write(process.stdin.fileno(), b"\n")
-        error_number = int(call_within(CALL_TIMEOUT, process.stdout.readline))
-    # Unlike a link, a change of attributes must first commit the buffered part of the write.
-    assert error_number in ([0] if waiter.startswith("link") else [0, errno.EAGAIN])
+        assert call_within(CALL_TIMEOUT, process.stdout.readline) == b"done\n"
 
 
 def test_chmod_ends_behind_synchronous_writes_that_cannot_be_restarted(cluster):

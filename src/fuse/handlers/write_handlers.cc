@@ -56,7 +56,8 @@ Task<> WriteHandlers::Write(fuse_req_t handle, fuse_file_info info, uint64_t off
     if (client_.IsThrottled() || request.GetInodeLocks().GetContention(fid) >= LockContention::kUrgent) {
       if (copy.empty()) data = copy = data;
       may_be_delayed = co_await limiter_.MayDelayWrite(request, info, offset, length);
-      if (co_await limiter_.ShouldEndWriteCall(request, info, length)) written_length = GetPageSize();
+      if (co_await limiter_.ShouldEndWriteCall(request, info, length))
+        written_length = std::min(GetPageSize(), length - 1);
       is_restarted =
           co_await limiter_.RestartWriteCall(request, info, length, /*may_end_call=*/written_length < length);
     }

@@ -27,21 +27,23 @@ Task<bool> WriteLimiter::MayDelayWrite(const Request& request, fuse_file_info in
 }
 
 // On a direct-I/O handle, io_uring would repeat the rest of a short write at the offset of its start; see
-// HasIoUringDefect.
+// HasIoUringDefect. The kernel ends a request at each page of the caller's buffer that is not resident.
 Task<bool> WriteLimiter::ShouldEndWriteCall(const Request& request, fuse_file_info info, size_t length) {
   const OpenFile& state = files_.at(info.fh);
-  if (request.GetInodeLocks().GetContention(state.fid) < LockContention::kUrgent || length < GetMinFullRequestSize() ||
+  if (request.GetInodeLocks().GetContention(state.fid) < LockContention::kUrgent || length == 1 ||
       (info.flags & O_APPEND) != 0 || state.append) {
     co_return false;
   }
   const bool is_direct = state.cache.is_direct;
   const pid_t thread = request.GetThread();
-  if (!request.IsTraceable()) co_return !is_direct;
   const bool has_direct_flag = (info.flags & O_DIRECT) != 0;
+  const bool is_full = length >= GetMinFullRequestSize();
+  if (!is_full && (is_direct || has_direct_flag)) co_return false;
+  if (!request.IsTraceable()) co_return is_full && !is_direct;
   const std::optional<uint64_t> flags = co_await GetWriteFlags(thread, has_direct_flag);
   if (!flags || IsAppend(*flags, /*has_append_mode=*/false)) co_return false;
   const std::optional<WriteCall> call = co_await ReadWriteCall(thread, has_direct_flag);
-  co_return call && call->length > length;
+  co_return call && call->length > (is_full ? length : kMaxFuseWriteSize);
 }
 
 // The lock is first-in first-out, and no write in its queue may fail for the waiter. The queued fsync calls then find
