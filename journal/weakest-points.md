@@ -29,7 +29,7 @@ All are from reading, unless the row says otherwise.
 | A shard accepts the id of a removed chunk; only the client prevents such a commit. A file that is relinked constantly may never finish its project review | |
 | The `open` after a create can still fail for a squashed root. A cross-shard `unlink` returns before its quota is freed | |
 | A read can miss its own mount's write if the kernel reclaims the page and a reader refills it, while the writer has no CPU between its copy and its request | `bug-write-misses-refilled-page.md` |
-| Observed in 6 of 5,500 runs of `firn_mount_sim`, and not analysed. With `--cache-file-names`: two equal renames both succeeded, a `rename` gave `ENOENT` after its thread's `ENOTDIR`, and a `stat` had a wrong result without any fault. Two `RENAME_NOREPLACE` calls gave `EEXIST` in runs with paused mounts, and one `stat` gave `ESTALE` | `kernel-model.md` |
+| One `stat` gave `ESTALE` in 5,500 runs of `firn_mount_sim`. Its seed was not kept | `bug-outdated-call-records.md` |
 | Cached names after a suspension, `munmap` before Linux 6.16, and one fault near saturation could not be tested | `unsettled-reports.md` |
 | A wiped metadata node took 67 to 204 s to catch up beside bulk work (observed at a load average of 200) | |
 | A restore of a 0.2.0 backup deletes again what 0.2.0 undeleted after it. A restore adds a missing location without regard to failure domains, and nothing separates two copies that are in one. A drain onto too small nodes may wait without a message. An interrupted import may leave a private directory at 0755 | `bug-archive-copies-in-one-domain.md` |

@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 
 from support.errors import get_errno
-from support.marks import requires_root
+from support.marks import expect_failure, requires_root
 from support.users import OTHER_USER, OWNER
 
 pytestmark = [requires_root, pytest.mark.xdist_group("kernel_permissions")]
@@ -66,6 +66,18 @@ def test_execute_only_program_cannot_be_read_from_memory(directory):
 def test_dot_dot_needs_search_permission(directory):
     (directory / "private").mkdir(0o700)
     assert OTHER_USER.call(get_errno, os.stat, directory / "private/..") == errno.EACCES
+
+
+@expect_failure("the kernel's check of a cached name honors the capability", strict=False, raises=AssertionError)
+def test_capability_of_another_user_does_not_pass_a_private_directory(directory):
+    path = directory / "private/public/file"
+    path.parent.mkdir(parents=True)
+    path.write_text("secret")
+    (directory / "private").chmod(0o700)
+    identity = [f"--reuid={OTHER_USER.uid}", f"--regid={OTHER_USER.gid}", "--clear-groups"]
+    capability = ["--inh-caps=+dac_read_search", "--ambient-caps=+dac_read_search"]
+    path.stat()
+    assert subprocess.run(["setpriv", *identity, *capability, "cat", path], capture_output=True).stdout == b""
 
 
 def test_descriptor_shows_the_acl_of_another_mount_after_its_lease_has_ended(stopped_cluster):

@@ -85,6 +85,24 @@ def test_rename_noreplace_reports_no_target_that_appeared_after_the_source_had_g
         (first / target_name).unlink()
 
 
+def test_rename_after_a_refused_retry_in_the_other_direction_finds_its_source(directories):
+    """The mount retries a rename whose equal names it cannot tell apart, and the kernel then fails it by itself."""
+    first, second = directories[:2]
+    paths = ["left/name", "right/name"]
+    for path in paths:
+        (first / path).parent.mkdir()
+        (first / path).touch()
+    with ThreadPoolExecutor(1) as renamer:
+        for index in range(20):
+            for path in paths:
+                # This ends the lease on the name, and the stat spares the renamer a lookup of its parent.
+                os.rename(first / path, first / f"{path}-moved")
+                os.rename(first / f"{path}-moved", first / path)
+                (second / path).parent.stat()
+            source, target = (second / path for path in (paths if index // 2 % 2 == 0 else reversed(paths)))
+            assert renamer.submit(get_errno, rename_noreplace, source, target).result() == errno.EEXIST, index
+
+
 def race_escape_with_replacement(directories, index, create_inode, open_flags, delay):
     """Moves a target away on one mount while the other renames over it.
 

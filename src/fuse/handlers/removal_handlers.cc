@@ -63,7 +63,8 @@ Task<> RemovalHandlers::Apply(Request& request, Change change, absl::FunctionRef
 
   const TimePoint deadline = GetNow() + request.GetCaller().timeout;
   Status status = co_await send_mutation();
-  if (status.code() == pb::ENTRY_CHANGED && attempt.may_be_last && change.source && removed.is_directory)
+  const bool is_known_directory = removed.is_directory && removed.fid != 0;
+  if (status.code() == pb::ENTRY_CHANGED && attempt.may_be_last && change.source && is_known_directory)
     status = co_await RenameOverChangedDirectory(request, attempt, deadline, send_mutation);
   if (status.code() == pb::ENTRY_CHANGED) co_return RequestRetry(request, std::move(change));
   if (status.ok() && change.source) nodes_.RecordRename(moved_node, *change.source, change.removed);

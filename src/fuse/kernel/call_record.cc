@@ -61,6 +61,12 @@ CallRecord::Change* CallRecord::FindRetry(std::string_view name) {
   return change.removed.second == name || (change.source && change.source->second == name) ? &change : nullptr;
 }
 
+void CallRecord::DiscardRetryOfOtherNames(std::string_view source, std::string_view target) {
+  const Change* retry = FindRetry(target);
+  if (retry == nullptr || !retry->source || retry->source->second != source || retry->removed.second != target)
+    DiscardRetry();
+}
+
 // A retry uses no cached dentry, so it has looked up all of its names.
 CallRecord::Attempt CallRecord::EndRetry(const Change& change) {
   const Change* retry = FindRetry(change.removed.second);

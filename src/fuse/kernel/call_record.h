@@ -28,6 +28,9 @@ class CallRecord : public std::enable_shared_from_this<CallRecord> {
     uint32_t file_link_count = 0;  // 0 for a directory or a placeholder.
     bool is_directory = false;
     bool may_be_source = false;  // Of a running rename.
+
+    // The rename may have taken any inode that the name has had from the dentry cache.
+    bool IsUnidentifiedSource() const { return may_be_source && node == 0; }
   };
 
   // The names of an unlink, rmdir or rename.
@@ -100,6 +103,10 @@ class CallRecord : public std::enable_shared_from_this<CallRecord> {
   bool IsRetryOfSource(const EntryKey& key) const { return retried_change_ && retried_change_->source == key; }
   // Sets Change::non_empty_target of the retry that has looked up `key`, if there is one.
   void RecordNonEmptyTarget(const EntryKey& key, Fid fid);
+  // For a retry that the kernel ends without a request, or that has ended that way.
+  void DiscardRetry() { retried_change_.reset(); }
+  // Does that unless the retry is a rename with the last components of the thread's current one.
+  void DiscardRetryOfOtherNames(std::string_view source, std::string_view target);
   // For the request that makes `change`.
   Attempt EndRetry(const Change& change);
 

@@ -110,7 +110,6 @@ class KernelCache final : public CacheObserver {
   struct RevokedEntry {
     EntryKey key;
     Fid fid = 0;
-    bool is_directory = false;
     TimePoint time;
   };
   // The cached names that other mounts may have changed lately, oldest first. Valid until the next revocation.
@@ -173,7 +172,6 @@ class KernelCache final : public CacheObserver {
   };
   struct Entry : Grant {
     Fid fid = 0;
-    bool is_directory = false;
     std::vector<pid_t> ending_threads;            // The dentry is invalid once one of these has made its next request.
     TimePoint next_grant_time;                    // Set by PrepareToEndGrant.
     std::vector<std::shared_ptr<Reply>> replies;  // That the kernel may not have processed.

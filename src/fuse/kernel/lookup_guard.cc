@@ -54,18 +54,25 @@ Task<LookupGuard::Reply> LookupGuard::ChooseReply(CallRecord& call, EntryKey key
   if (has_lost_source && !system_call.IsRename() && !system_call.IsUnknown())
     call.ExcludeSource(call.GetLookupBefore(key).fid);
   const bool is_directory = S_ISDIR(attributes->mode());
-  const auto has_other_type = [&](const CallRecord::LookupResult& source) {
-    return source.fid != fid && source.is_directory != is_directory;
-  };
+  const CallRecord::LookupResult source = call.GetLookupBefore(key);
+  const bool may_have_other_type =
+      source.IsUnidentifiedSource() || (source.fid != fid && source.is_directory != is_directory);
   // In these cases the kernel would give EEXIST, EISDIR or ENOTDIR without a request.
-  if (has_lost_source &&
-      (system_call.IsRenameNoReplace() || (system_call.IsRename() && has_other_type(call.GetLookupBefore(key))))) {
-    co_return co_await ChooseReplyForExistingTarget(call, key, fid);
+  if (system_call.IsRenameNoReplace() || (system_call.IsRename() && may_have_other_type)) {
+    const Reply reply = has_lost_source ? co_await ChooseReplyForExistingTarget(call, key, fid) : Reply::kResult;
+    // The retry ends here, and the thread's next rename may swap these names.
+    if (reply == Reply::kResult && action == RenameLoopGuard::Action::kNone && source.fid != 0 &&
+        call.IsRetryOfRemoval(key) && call.IsRetryOfSource(source.key)) {
+      call.DiscardRetry();
+      call.ExcludeSource(source.fid);
+      co_return reply;
+    }
+    if (has_lost_source) co_return reply;
   }
   if (is_directory) {
     co_return co_await NeedsDirectoryPlaceholder(call, key, fid, action) ? Reply::kPlaceholder : Reply::kResult;
   }
-  if (!is_removed_name && !(has_lost_source && call.GetLookupBefore(key).fid == fid)) co_return Reply::kResult;
+  if (!is_removed_name && !(has_lost_source && source.fid == fid)) co_return Reply::kResult;
   const bool needs_placeholder =
       system_call.IsUnknown() ? CanRefuseOpen(*attributes) && !call.MayBeInInodeRetry() : system_call.IsRemoval();
   co_return needs_placeholder ? Reply::kPlaceholder : Reply::kResult;
@@ -77,10 +84,12 @@ bool LookupGuard::MayHaveLostSource(const CallRecord& call, const EntryKey& key,
   return is_relevant && !IsCurrentName(previous.key, previous.fid);
 }
 
-std::optional<EntryKey> LookupGuard::FindLostCachedName(CallRecord& call, const EntryKey& key, Fid fid) {
+std::optional<EntryKey> LookupGuard::FindLostCachedName(const CallRecord& call, const EntryKey& key, Fid fid) {
   const EntryKey* name = kernel_cache_.FindGrantedName(fid);
-  if (name == nullptr || *name == key || call.GetLookupBefore(key).key == *name) return std::nullopt;
-  return IsRetriedLookup(call, key) || IsCurrentName(*name, fid) ? std::nullopt : std::optional(*name);
+  if (name == nullptr || *name == key || IsCurrentName(*name, fid)) return std::nullopt;
+  const CallRecord::LookupResult& previous = call.GetLookupBefore(key);
+  const bool is_known = previous.key == *name && (previous.fid == fid || IsCurrentName(*name, previous.fid));
+  return is_known ? std::nullopt : std::optional(*name);
 }
 
 bool LookupGuard::HasConcurrentRevocation(const CallRecord& call) const {
@@ -90,22 +99,27 @@ bool LookupGuard::HasConcurrentRevocation(const CallRecord& call) const {
 
 Task<> LookupGuard::RecordCachedSource(CallRecord& call, const EntryKey& key, Fid fid) {
   std::optional<EntryKey> source = FindLostCachedName(call, key, fid);
-  if (!source && (IsRetriedLookup(call, key) || !HasConcurrentRevocation(call))) co_return;
+  if (!source && !HasConcurrentRevocation(call)) co_return;
   const std::optional<RenamedNames> names = co_await ReadRenamedNames(call.GetThread());
   if (!names || !names->target.MayBe(key)) co_return;
-  if (source && names->source.MayBe(*source)) co_return call.RecordLookup({.key = std::move(*source), .fid = fid});
+  call.DiscardRetryOfOtherNames(names->source.name, names->target.name);
+  if (IsRetriedLookup(call, key)) co_return;
+  if (source && names->source.MayBe(*source)) {
+    // The thread may have looked up another inode under that name.
+    const bool is_ambiguous = call.GetLookupBefore(key).key == *source;
+    co_return call.RecordLookup({.key = *source, .fid = is_ambiguous ? 0 : fid, .may_be_source = is_ambiguous});
+  }
   for (const KernelCache::RevokedEntry& entry : std::views::reverse(kernel_cache_.GetRevokedEntries())) {
     if (!IsConcurrent(entry, call)) break;
     if (entry.key == key || !names->source.MayBe(entry.key) || IsCurrentName(entry.key, entry.fid)) continue;
     const CallRecord::LookupResult& previous = call.GetLookupBefore(key);
     if (names->source.MayBe(previous.key) && IsCurrentName(previous.key, previous.fid)) break;
-    co_return call.RecordLookup(
-        {.key = entry.key, .fid = entry.fid, .is_directory = entry.is_directory, .may_be_source = true});
+    co_return call.RecordLookup({.key = entry.key, .may_be_source = true});
   }
 }
 
 bool LookupGuard::IsCurrentName(const EntryKey& key, Fid fid) {
-  return nodes_.IsKnown(key.first) && client_.FindLeasedName(nodes_.GetFid(key.first), key.second) == fid;
+  return fid != 0 && nodes_.IsKnown(key.first) && client_.FindLeasedName(nodes_.GetFid(key.first), key.second) == fid;
 }
 
 Task<LookupGuard::Reply> LookupGuard::ChooseReplyForExistingTarget(CallRecord& call, const EntryKey& key, Fid fid) {
@@ -113,6 +127,7 @@ Task<LookupGuard::Reply> LookupGuard::ChooseReplyForExistingTarget(CallRecord& c
   const EntryKey source = call.GetLookupBefore(key).key;
   if (!names || names->is_in_path_walk || !names->source.MayBe(source) || !names->target.MayBe(key))
     co_return Reply::kResult;
+  call.DiscardRetryOfOtherNames(names->source.name, names->target.name);
   // With equal names, this can be the source's lookup after one of an earlier call. A retry starts without those. An
   // absent directory would also lose the mounts below it, if the kernel has a dentry for it.
   const bool is_target = !names->source.MayBe(key) || call.IsRetryOfRemoval(key);

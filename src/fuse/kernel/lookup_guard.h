@@ -36,7 +36,7 @@ class LookupGuard {
   // Whether the thread's previous lookup can be that of a rename's source, and that name has changed since.
   bool MayHaveLostSource(const CallRecord& call, const EntryKey& key, Fid fid);
   // Another name of `fid` that has changed since the kernel cached it. A rename can have taken it without a lookup.
-  std::optional<EntryKey> FindLostCachedName(CallRecord& call, const EntryKey& key, Fid fid);
+  std::optional<EntryKey> FindLostCachedName(const CallRecord& call, const EntryKey& key, Fid fid);
   // Whether any cached name has been revoked since just before the thread's request arrived.
   bool HasConcurrentRevocation(const CallRecord& call) const;
   // Records either kind of name as the thread's previous lookup, if the thread is renaming it to `key`.

@@ -44,10 +44,11 @@ int ApplyCall(const NameCall& call, Names& names) {
   return 0;
 }
 
-// The kernel fails a rename by itself, from two lookups. LookupGuard makes them atomic only if they follow each other
-// within 10 ms, so a slower rename that has lost its source can have the error of its target instead of ENOENT.
+// The kernel fails a rename by itself, from two lookups. If it has taken the source from its cache, LookupGuard makes
+// them atomic only if they follow each other within 100 ms. A slower rename that has lost its source can have the error
+// of its target instead of ENOENT.
 bool MayHaveSeenLaterTarget(const NameCall& call) {
-  return call.kind >= kRename && call.end_time - call.start_time > 10ms &&
+  return call.kind >= kRename && call.end_time - call.start_time > 100ms &&
          (call.error_number == EEXIST || call.error_number == EISDIR || call.error_number == ENOTDIR);
 }
 

@@ -1,0 +1,209 @@
+// Renames whose thread loses its CPU at each possible point, while another mount changes their names. The kernel can
+// end a rename from its two lookups alone, so these reach the cases of LookupGuard without a seed.
+#include <gmock/gmock.h>
+
+#include <cstdio>
+
+#include <absl/strings/match.h>
+
+#include "data/data_server.h"
+#include "meta/meta_server.h"
+#include "sim/mount/simulated_mount.h"
+
+namespace firn::sim {
+namespace {
+
+using testing::AllOf;
+using testing::AnyOf;
+using testing::Combine;
+using testing::Contains;
+using testing::Each;
+using testing::Gt;
+using testing::SizeIs;
+using testing::Values;
+
+// Long enough for another mount's change, and shorter than kLeaseMargin.
+constexpr Duration kShortDelay = 60ms;
+constexpr Duration kLongDelay = 5s;  // Longer than a lease.
+// A mount that has answered a revocation late gets no leases for a while.
+constexpr Duration kRecoveryTime = 4s;
+
+using Errors = std::pair<int, int>;
+
+// The fibers of the mounts cannot be unwound, so all tests share one cluster.
+class Cluster {
+ public:
+  static Cluster& Get() {
+    static auto* const cluster = new Cluster();
+    return *cluster;
+  }
+
+  SimulatedMount& GetMount(bool cache_file_names) { return mounts_[cache_file_names ? 1 : 0]; }
+  SimulatedMount& GetOtherMount() { return mounts_.back(); }
+
+  World world;
+  SimulatedKernel kernel{world};
+  int directory_count = 0;
+
+ private:
+  Cluster() {
+    config_.restore_on_fault = false;  // The model has no ptrace.
+    world.AddNodes(config_, kMetaRole, StartMetaServer);
+    world.AddNodes(config_, kDataRole, StartDataServer);
+    for (const bool cache_file_names : {false, true, false}) {
+      const SimulatedMount& mount = mounts_.emplace_back(
+          world, kernel, fmt::format("mount{}", mounts_.size()),
+          MountOptions{.config = config_, .client = {.connect_eagerly = true}, .cache_file_names = cache_file_names});
+      FIRN_CHECK(world.RunUntil([&] { return mount.IsReady(); }));
+    }
+  }
+
+  ClusterConfig config_ = MakeClusterConfig({.archive_count = 0, .mover_count = 0, .shard_count = 1});
+  std::deque<SimulatedMount> mounts_;
+};
+
+struct Thread {
+  explicit Thread(SimulatedMount& mount)
+      : model(mount.GetModel()), thread(Cluster::Get().kernel.AddThread(mount.GetHost())) {}
+
+  Task<int> StartRename(const std::string& source, const std::string& target, unsigned flags = 0) {
+    return model.Rename(thread, source, target, flags);
+  }
+  int Rename(const std::string& source, const std::string& target, unsigned flags = 0) {
+    return Cluster::Get().world.Run(StartRename(source, target, flags));
+  }
+  int Stat(const std::string& path) { return Cluster::Get().world.Run(model.Stat(thread, path, status)); }
+  int Create(const std::string& path, mode_t type) {
+    return Cluster::Get().world.Run(model.MakeNode(thread, path, type | ACCESSPERMS, status));
+  }
+  int Unlink(const std::string& path) {
+    return Cluster::Get().world.Run(model.Remove(thread, path, /*is_directory=*/false));
+  }
+
+  KernelModel& model;
+  KernelThread& thread;
+  fuse_attr status = {};
+};
+
+// What happens to the source before the race.
+enum class History {
+  kNone,
+  kCached,           // Another thread of the mount has looked it up.
+  kAbsentAndCached,  // The same, after the renaming thread has found it absent.
+  kReplaced,         // The mount has cached an earlier file of that name.
+  kFailedReverse,    // The thread's rename in the other direction has failed in its retry.
+};
+
+// The parameters are --cache-file-names, the target's path, and the history. The source is `a/x`.
+class RenameRaceTest : public testing::TestWithParam<std::tuple<bool, const char*, History>> {
+ protected:
+  // Another mount makes the same rename. Each result has the errno of both.
+  std::vector<Errors> RaceWithEqualRename(unsigned flags, Duration delay) {
+    return RaceAtEachStep(flags, delay, [&] { return other_.Rename(source_, target_, flags); });
+  }
+
+  // Another mount unlinks the source and then creates the target, so both never exist at once.
+  std::vector<Errors> RaceWithLaterTarget(Duration delay) {
+    return RaceAtEachStep(RENAME_NOREPLACE, delay, [&] {
+      const int error_number = other_.Unlink(source_);
+      return error_number != 0 ? error_number : other_.Create(target_, S_IFREG);
+    });
+  }
+
+ private:
+  std::vector<Errors> RaceAtEachStep(unsigned flags, Duration delay, FunctionRef<int()> change_names) {
+    for (std::vector<Errors> results;;) {
+      world_.RunFor(kRecoveryTime);
+      CreateSource();
+      size_t step_count = 0;
+      renamer_.thread.draw_delay = [&] { return step_count++ == results.size() ? delay : 0s; };
+      const auto result = world_.Start(renamer_.StartRename(source_, target_, flags));
+      EXPECT_TRUE(world_.RunUntil([&] { return step_count > results.size() || result->has_value(); }));
+      const int other_result = change_names();
+      EXPECT_TRUE(world_.RunUntil([&] { return result->has_value(); }));
+      renamer_.thread.draw_delay = nullptr;
+      if (step_count <= results.size()) return results;
+      results.emplace_back(**result, other_result);
+    }
+  }
+
+  void CreateSource() {
+    const std::string root = std::to_string(++Cluster::Get().directory_count);
+    for (const char* path : {"", "/a", "/b"}) ASSERT_EQ(other_.Create(root + path, S_IFDIR), 0);
+    source_ = root + "/a/x";
+    target_ = root + "/" + std::get<const char*>(GetParam());
+    const History history = std::get<History>(GetParam());
+    if (history == History::kAbsentAndCached) EXPECT_EQ(renamer_.Stat(source_), ENOENT);
+    if (history == History::kFailedReverse) {
+      FailReverseRename();
+    } else {
+      ASSERT_EQ(other_.Create(source_, S_IFREG), 0);
+    }
+    if (history == History::kCached || history == History::kAbsentAndCached || history == History::kReplaced)
+      CacheName(source_);
+    if (history == History::kReplaced) ReplaceFile(source_);
+    for (const char* path : {"/a", "/b"}) CacheName(root + path);
+  }
+
+  void CacheName(const std::string& path) {
+    for (int index = 0; index < 4; ++index) EXPECT_EQ(neighbor_.Stat(path), 0);
+  }
+
+  void ReplaceFile(const std::string& path) {
+    EXPECT_EQ(other_.Unlink(path), 0);
+    EXPECT_EQ(other_.Create(path, S_IFREG), 0);
+  }
+
+  // The rename of a cached directory fails with ESTALE. The source appears before the retry.
+  void FailReverseRename() {
+    ASSERT_EQ(other_.Create(target_, S_IFDIR), 0);
+    CacheName(target_);
+    const auto result = world_.Start(renamer_.StartRename(target_, source_, RENAME_NOREPLACE));
+    const auto is_renaming = [&] {
+      return absl::StrContains(renamer_.model.GetConnection().DescribePendingRequest(),
+                               fmt::format("opcode {}", static_cast<int>(FUSE_RENAME2)));
+    };
+    ASSERT_TRUE(world_.RunUntil(is_renaming, 1s));
+    renamer_.thread.draw_delay = [delay = kShortDelay]() mutable { return std::exchange(delay, 0s); };
+    EXPECT_EQ(other_.Create(source_, S_IFREG), 0);
+    ASSERT_TRUE(world_.RunUntil([&] { return result->has_value(); }));
+    EXPECT_EQ(*result, EEXIST);
+    EXPECT_EQ(world_.Run(other_.model.Remove(other_.thread, target_, /*is_directory=*/true)), 0);
+  }
+
+  World& world_ = Cluster::Get().world;
+  SimulatedMount& mount_ = Cluster::Get().GetMount(std::get<bool>(GetParam()));
+  Thread renamer_{mount_};
+  Thread neighbor_{mount_};
+  Thread other_{Cluster::Get().GetOtherMount()};
+  std::string source_;
+  std::string target_;
+};
+
+auto HasOneWinnerEach() { return AllOf(SizeIs(Gt(4)), Each(AnyOf(Errors(0, ENOENT), Errors(ENOENT, 0)))); }
+
+TEST_P(RenameRaceTest, OneOfTwoEqualRenamesSucceeds) {
+  EXPECT_THAT(RaceWithEqualRename(/*flags=*/0, kShortDelay), HasOneWinnerEach());
+  EXPECT_THAT(RaceWithEqualRename(/*flags=*/0, kLongDelay), HasOneWinnerEach());
+}
+
+TEST_P(RenameRaceTest, NoReplaceReportsNoTargetThatAppearedAfterTheSourceHadGone) {
+  EXPECT_THAT(RaceWithEqualRename(RENAME_NOREPLACE, kShortDelay), HasOneWinnerEach());
+  EXPECT_THAT(RaceWithLaterTarget(kShortDelay), HasOneWinnerEach());
+}
+
+class StarvedRenameTest : public RenameRaceTest {};
+
+// An expected failure, which README.md lists.
+TEST_P(StarvedRenameTest, NoReplaceWithACachedSourceGivesEEXIST) {
+  EXPECT_THAT(RaceWithLaterTarget(kLongDelay), Contains(Errors(EEXIST, 0)));
+}
+
+INSTANTIATE_TEST_SUITE_P(All, StarvedRenameTest, Values(std::tuple(true, "a/y", History::kCached)));
+INSTANTIATE_TEST_SUITE_P(All, RenameRaceTest,
+                         Combine(testing::Bool(), Values("a/y", "b/x"),
+                                 Values(History::kNone, History::kCached, History::kAbsentAndCached, History::kReplaced,
+                                        History::kFailedReverse)));
+
+}  // namespace
+}  // namespace firn::sim
