@@ -10,9 +10,9 @@ kernel says so, and gets no report.
 | --- | --- |
 | An exact set for each session | A kernel can hold millions of inodes, and each `FORGET` would need a message |
 | A filter that only grows | A mount runs for months, so every filter would fill |
-| The mount sends its filter when it attaches | A response of the previous leader can still be on its way to the kernel. The same holds for any report, so one covers only the reads that are over 42 s older, and a new leader notifies everyone until it has such a report |
+| The mount sends its filter when it attaches | A response of the previous leader can still be on its way to the kernel. The same holds for any report, so one covers only the reads that are older than the longest lease plus 30 s, and a new leader notifies everyone until it has such a report |
 
-**Cost.** One pass over the kernel's inodes each minute, and 2 KiB in one poll of each session that was used or whose filter has changed. A mount with over about
+**Cost.** One pass over the kernel's inodes every 100 s, and 2 KiB in one poll of each session that was used or whose filter has changed. A mount with over about
 20,000 inodes of a shard still gets most reports.
 
 **Test.** `owner_report_test.cc`.

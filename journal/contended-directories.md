@@ -22,6 +22,7 @@ The subscriptions bought 0.6 lookups with 0.9 polls. A lookup costs the same wit
 | A create there gets `WRITE_SOLE` | The close travels with the next poll, so another mount's `stat` recalled a closed file. With 3,000 library clients a prototype went from 1.62 to 1.44 request segments. The first write now waits for one read, where the prototype committed it at once |
 | That create does not restart the session's poll | With over 250 sessions a writable file shortened the poll, at up to one more poll a second for each session. Not measured |
 | The position is reported only after a failed poll, an attach or a close | One request a second for each session that changes anything: 0.02 above, and 0.4 for each operation of 3,000 mounts. The price: a restart that leaves the connection silent is reported after up to 6 s instead of 2 s, on a shard with over 1,000 clients |
+| A directory's times are revoked while the change of a file replicates | Path walks lease them. With 32 mounts a mutation had 0.65 polls, which had followed its commit. Revoking `LIST` with them marked the directory as contended, and the kernel could then not keep its permissions |
 | The permission check after `CREATE` is answered from the reply | One `GetInode` for each create: 0.14 |
 
 ## Options
@@ -66,3 +67,8 @@ Without a lease every `stat` has a `GETATTR`, and no rename knows that its sourc
 | The retry of an `open` looked the name up and then pinned that inode, which was gone by then | A pin may open an orphan, and while pins arrive the shard collects orphans every 2 s instead of every 0.1 s |
 
 Both were tested in the simulator. The run with 3,000 mounts was not repeated.
+
+## Scans of `/proc` in step
+
+With 32 mounts on one host, a fifth of their CPU time went to the search for working directories: about 17 ms in each mount, once a second. All mounts began that
+second with the load, so they scanned at the same time. The interval is now random. Its effect on the p99 was not measured by itself.

@@ -26,7 +26,8 @@ SessionPool::SessionPool(ShardRouter& router, const ClusterConfig& config, const
 
 Task<> SessionPool::ReportKnownInodes() {
   while (true) {
-    co_await Sleep(GetMaxAttributeAge(context_.config.lease_duration) * 3 / 2);
+    // A filter waits for the next poll.
+    co_await Sleep(GetMaxAttributeAge(context_.config.lease_duration) + 2 * kMaxSessionPollDuration);
     absl::flat_hash_map<ShardId, FidFilter> filters;
     context_.options.observer->VisitInodes([&filters](Fid fid) { filters[GetShard(fid)].Add(fid); });
     for (auto& [shard, session] : sessions_) session.ReportKnownInodes(filters[shard]);

@@ -51,7 +51,7 @@ class FidFilter {
 
 // Within this time of a response, a client has given its attributes to the kernel or will not do so any more.
 inline Duration GetMaxAttributeAge(Duration lease_duration) {
-  return kMinSessionTimeout + kPathLeaseFactor * lease_duration;
+  return kMinSessionTimeout + kExtendedLeaseFactor * lease_duration;
 }
 
 }  // namespace firn

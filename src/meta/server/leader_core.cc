@@ -176,9 +176,13 @@ void LeaderCore::RevokeEarly(const Steps& steps, SessionTable::Requester request
   for (const pb::Step& step : steps) {
     if (GetStepShard(step) != GetShardId()) continue;
     if (step.has_change_links() && step.change_links().type() == S_IFREG) AppendChangedLeases(step, leases);
-    if (step.has_remove_entry() && step.remove_entry().entry().type() == S_IFREG) {
-      leases.push_back(MakeNameLease(step.remove_entry().parent(), step.remove_entry().entry().name()));
-    }
+    const auto append_entry = [&leases](const auto& change) {
+      if (change.entry().type() != S_IFREG) return;
+      leases.push_back(MakeNameLease(change.parent(), change.entry().name()));
+      leases.push_back(MakeInodeLease(change.parent(), pb::LEASE_ATTR));
+    };
+    append_entry(step.remove_entry());
+    append_entry(step.add_entry());
   }
   if (!leases.empty()) sessions_.Revoke(leases, {}, requester);
 }

@@ -97,8 +97,9 @@ class LeaderCore final : public LeaderContext {
   bool IsIntentAwaited(uint64_t index) const { return intent_ends_.contains(index); }
   Task<> WaitUntilAnyIntentExists();
 
-  // A file is usually looked up, and so leased, just before it is renamed or removed. Revoking those leases while the
-  // entry replicates hides that round trip. The entry then waits for this revocation like for any earlier change.
+  // A file is usually looked up, and so leased, just before it is renamed or removed, and kernels cache the times of
+  // its directory. Revoking those leases while the entry replicates hides that round trip. The entry then waits for
+  // this revocation like for any earlier change.
   void RevokeEarly(const Steps& steps, SessionTable::Requester requester);
 
   // Visits the names that log entries in flight and intents may add to `directory`.

@@ -91,6 +91,21 @@ TEST_F(ContendedDirectoryTest, StatOfAClosedFileNeedsNoPoll) {
   EXPECT_LE(poll_count_, 4);  // A periodic one for each session.
 }
 
+TEST_F(ContendedDirectoryTest, RevocationOfTheDirectorysTimesOverlapsTheCommit) {
+  world_.RunFor(2s);
+  EXPECT_OK(Run(second_, second_->GetAttributes(root_, directory_)));
+  ASSERT_TRUE(second_.process->Invoke([&] { return second_->HasLeasedAttributes(directory_); }));
+  const sim::Process& leader = GetLeader(kFirstShard);
+  world_.GetFabric().SetDelayFunction([&](const sim::Message& message) -> Duration {
+    return &message.source == &leader && std::ranges::count(meta_nodes_, &message.target) != 0 ? 50ms : 0ms;
+  });
+  const auto create = world_.Start(*first_.process, first_->CreateNode(root_, directory_, "file", 0644));
+  world_.RunFor(20ms);
+  EXPECT_FALSE(create->has_value());
+  EXPECT_FALSE(second_.process->Invoke([&] { return second_->HasLeasedAttributes(directory_); }));
+  world_.GetFabric().SetDelayFunction({});
+}
+
 TEST_F(ContendedDirectoryTest, BriefLeaseShowsChangesOfAnotherClient) {
   const Fid fid = Create(first_, directory_, "file");
   LookUp(second_, directory_, "file");

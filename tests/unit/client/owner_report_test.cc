@@ -29,7 +29,7 @@ struct ObserverHolder {
 
 class OwnerReportTest : protected ObserverHolder, public ClientTest {
  protected:
-  static constexpr Duration kFilterDelay = 200s;  // Three reports.
+  static constexpr Duration kFilterDelay = 320s;  // Three reports.
 
   void Configure() override {
     first_options_.observer = &kernel_;
@@ -76,7 +76,7 @@ TEST_F(OwnerReportTest, LastsUntilTheKernelHasDroppedTheInode) {
 }
 
 TEST_F(OwnerReportTest, CoversAnInodeThatReachesTheKernelLate) {
-  for (int round = 0; round < 8; ++round) {
+  for (int round = 0; round < 12; ++round) {
     const Fid fid = CreateFile(second_, std::to_string(round));
     EXPECT_OK(Run(first_, first_->GetAttributes(root_, fid)));
     world_.RunFor(30s);
