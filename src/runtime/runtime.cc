@@ -1,5 +1,6 @@
 #include "runtime/runtime.h"
 
+#include <fcntl.h>
 #include <malloc.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
@@ -14,6 +15,9 @@
 
 namespace firn {
 namespace {
+
+// Each takes 8 bytes of kernel memory.
+constexpr rlim_t kReservedDescriptorCount = 16384;
 
 constexpr Duration kLevelCheckTimeout = 1s;
 constexpr Duration kLevelCheckRoundDuration = 400ms;
@@ -59,6 +63,13 @@ Task<Status> SurveyLevels(Network& network, const NetworkContext& context) {
   co_return context.levels->CheckOwnProgram();
 }
 
+// Once a process has several threads, each doubling of its descriptor table blocks the opening thread for an RCU grace
+// period, which is 20 to 50 ms. The table never shrinks. See journal/mount-loop.md.
+void ReserveDescriptorTable(rlim_t descriptor_count) {
+  const UniqueDescriptor source(open("/", O_PATH | O_CLOEXEC));
+  const UniqueDescriptor highest(fcntl(source.Get(), F_DUPFD_CLOEXEC, descriptor_count - 1));
+}
+
 }  // namespace
 
 void PrepareProcess() {
@@ -66,6 +77,7 @@ void PrepareProcess() {
   if (rlimit limit{}; getrlimit(RLIMIT_NOFILE, &limit) == 0) {
     limit.rlim_cur = limit.rlim_max;
     setrlimit(RLIMIT_NOFILE, &limit);
+    ReserveDescriptorTable(std::min(limit.rlim_cur, kReservedDescriptorCount));
   }
   // By default glibc returns freed chunk buffers to the kernel, and each new one is faulted in page by page.
   mallopt(M_MMAP_THRESHOLD, 16 * kMiB);
