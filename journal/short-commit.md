@@ -39,6 +39,7 @@ polls for only 200 us, and with 32 cores a woken thread usually gets a core that
 
 Direct I/O gains nothing. The asynchronous write gains a quarter, presumably because the kernel goes from the write to the flush on the core of the
 interrupt. The 3,994 us are one timer tick: the spinning thread sat on that core, and the kernel's worker waited for it. Firn's pollers yield.
+A thread that computes on that core could delay the log in the same way, on a disk with one queue. With saturated mounts the server's mutation took 883 us on average, so it is not common; it was not measured directly.
 
 A second write in flight for each log would halve the wait, but six writers take 40% longer than three. So it was not built.
 io_uring was not tried: many containers forbid it, and a synchronous direct write takes the same path there.
@@ -135,4 +136,5 @@ of 60 us for a lookup, and of 120 us of CPU time **are missed.** What stands in 
 
 - A metadata node that was killed at 45,000 and at 24,000 operations a second cost a slowest call of 680 and 661 ms. No call failed, and the next second had the full rate.
 - At 56,000/s some reactor has a turn of 5 to 7 ms about twelve times a second. No function runs that long in the profile. A store's write-back may take the reactor's core until the next tick; that is not confirmed.
+- With 32 clients, their own loops had turns of 18 to 43 ms while they opened direct connections. That fits the growth of the descriptor table, which processes now reserve at their start.
 - No stall near 1 s occurred with library clients, and none came from RocksDB. These steps are short and the stores small. The restore's share of the disk was not measured again.
