@@ -61,7 +61,32 @@ then three replicas. These steps also follow one another for each volume, so a j
 | Change | Effect |
 | --- | --- |
 | S3 hashes the verifying download without a file, and the index is written during the upload | The node's CPU time for 512 MiB fell from 4.8, 4.4 and 4.3 s to 4.3, 3.8 and 3.6 s, in alternating runs. The second change moves work and saves none, so this is the first one's. The durations, 5.6 to 6.6 s before and 4.5 to 11.0 s after, show nothing |
-| Not tried: uploading parts while the volume is written, and serving a volume while it downloads | They would overlap the steps. The second needs a rule for bytes that precede the check of the whole volume |
+
+### Overlapping the steps
+
+The guess was that the order of a volume's steps explains the gap. Six changes followed from it. The load average was 50 to 640, and rclone's own
+rate varied by a factor of 5, so no change could be timed by itself. The second column is what each removes by construction.
+
+| Change | What it removes |
+| --- | --- |
+| A volume of over 64 MiB goes in parts on 8 connections | The client's MD5 and then the server's ran on one core each. The price is 10 requests for one, and parts that a crash leaves |
+| The digest is computed during the upload | One pass before the first byte |
+| The kernel starts to write each 8 MiB of a spooled or recalled file at once | The disk was idle until the sync |
+| The read-back of a large copy keeps three reads in flight | The disk and the hash took turns |
+| A released volume with nothing to cut off is closed at once | Up to 1 s of waiting for the reclamation |
+| The scheduler assumes no mount time if all nodes have back ends | It gave an archive a further drive only beyond 1,000 MiB for each, to pay for a mount of 2 s that does not exist. The bound is now 200 MiB |
+
+Four files of 160 MiB, in alternating runs, in seconds:
+
+| Build | Archive | Restore | Restore of volumes that are still cached |
+| --- | --- | --- | --- |
+| Before | 4.9, 5.6, 6.0, 9.3 | 2.8, 3.6, 3.9, 5.0 | 2.5, 3.2, 3.2, 3.5 |
+| The first four changes | 4.2, 5.7, 5.8 | 3.0, 3.5, 3.8 | 4.2, 3.1, 4.3 |
+| All six, beside a test run | 5.5, 7.6 | 4.4, 6.1 | 5.7, 4.8 |
+
+The differences are within the noise. **For restores the guess was wrong:** one that needs no recall takes about as long, so serving a volume while it
+downloads would gain at most a quarter, and was not built. The time goes to the mover and the three synced replicas, where rclone writes one file without a sync.
+Uploading parts of an open volume was not built either: it would keep a multipart upload open for `seal_delay`.
 
 ## What the simulator found
 

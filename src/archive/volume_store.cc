@@ -79,6 +79,8 @@ void VolumeStore::ReleaseVolume(std::shared_ptr<OpenVolume> volume, bool is_appe
   if (volume->size > 0 && !volume->first_release_time) volume->first_release_time = GetNow();
   if (is_appendable && !IsQueuedForRepack(volume->id) && !IsDueForSealing(*volume)) {
     idle_volumes_[volume->id] = volume;
+  } else if (seal_delay_ && volume->size == catalog_->FindVolume(volume->id).value_or(pb::VolumeRecord()).size()) {
+    CloseVolume(volume->id);  // Nothing is to be cut off, so its upload can start.
   } else {
     closing_volumes_.push_back(std::move(volume));
   }

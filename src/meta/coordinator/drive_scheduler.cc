@@ -37,11 +37,18 @@ int GetCount(const Map& counts, const typename Map::key_type& key) {
   return iterator == counts.end() ? 0 : iterator->second;
 }
 
+// The drives of a node with a back end only read and write its disk.
+bool HasSimulatedDrives(const ClusterConfig& config) {
+  return std::ranges::any_of(config.nodes, [](const NodeConfig& node) {
+    return node.role == kArchiveRole && node.archive.kind == ArchiveBackendConfig::Kind::kSimulated;
+  });
+}
+
 }  // namespace
 
 DriveScheduler::DriveScheduler(const ClusterConfig& config)
-    : mount_latency_(config.archive_mount_latency),
-      full_seek_time_(config.archive_full_seek_time),
+    : mount_latency_(HasSimulatedDrives(config) ? config.archive_mount_latency : 0s),
+      full_seek_time_(HasSimulatedDrives(config) ? config.archive_full_seek_time : 0s),
       bandwidth_(config.archive_bandwidth),
       reader_drive_percent_(config.reader_drive_percent) {
   for (NodeId node : GetNodesWithRole(config, kArchiveRole)) {

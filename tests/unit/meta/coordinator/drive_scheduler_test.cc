@@ -156,6 +156,26 @@ TEST_F(DriveSchedulerTest, ArchivesWaitForRestoresButDoNotStarve) {
   EXPECT_EQ(EndAssignments(pb::ASSIGNMENT_DRAINING), 0);
 }
 
+TEST_F(DriveSchedulerTest, ShortArchiveGetsFurtherDrivesOnlyIfTheyNeedNoMount) {
+  pb::Demand& demand = *report.add_demands();
+  demand.set_byte_count(1 * kGiB);
+  demand.set_age_ms(1000);
+  ClusterConfig config = MakeConfig();
+  config.archive_mount_latency = 2s;
+  config.archive_bandwidth = 1 * kGiB;
+  for (const auto& [kind, assignment_count] :
+       {std::pair(ArchiveBackendConfig::Kind::kSimulated, 1), std::pair(ArchiveBackendConfig::Kind::kS3, 2)}) {
+    for (NodeConfig& node : config.nodes) node.archive.kind = kind;
+    DriveScheduler configured_scheduler(config);
+    report.set_shard(kFirstShard);
+    configured_scheduler.HandleReport(report, now);
+    poll.set_sequence(1);
+    configured_scheduler.HandlePoll(kMover, poll, now);
+    configured_scheduler.Schedule(now, next_id);
+    EXPECT_THAT(configured_scheduler.GetAssignments(kMover).assignments(), SizeIs(assignment_count));
+  }
+}
+
 TEST_F(DriveSchedulerTest, UnreachableNodeLosesItsVolumesToTheOther) {
   AddRestores(1);
   AddRestores(2);
