@@ -3,6 +3,9 @@
 
 int main(int argument_count, char** arguments) {
   CLI::App command("Runs mounts on a model of the kernel in virtual time, and checks their promises.");
-  return firn::sim::RunSeeds<firn::sim::MountStatistics>(command, argument_count, arguments,
-                                                         firn::sim::RunMountSimulation);
+  bool splits_directories = false;
+  command.add_flag("--split", splits_directories, "Directories are split at 2 names or fewer");
+  return firn::sim::RunSeeds<firn::sim::MountStatistics>(command, argument_count, arguments, [&](uint64_t seed) {
+    return firn::sim::RunMountSimulation(seed, splits_directories);
+  });
 }

@@ -12,7 +12,7 @@ std::string MountScenario::ToString() const {
                      queue_caller_count, ToMilliseconds(max_caller_delay));
 }
 
-MountScenario DrawMountScenario(Random& random) {
+MountScenario DrawMountScenario(Random& random, bool splits_directories) {
   using enum MountScenario::Faults;
   MountScenario scenario;
   scenario.faults = random.ChooseOneOf({kNone, kSlowCallers, kSlowCallers, kPausedMounts, kOutages});
@@ -40,6 +40,10 @@ MountScenario DrawMountScenario(Random& random) {
     scenario.queue_caller_count = random.ChooseOneOf({5, 20, 80});
     scenario.max_think_time = 2s;
     scenario.duration = 60s;
+  }
+  if (splits_directories) {
+    scenario.config.split_name_count = random.ChooseOneOf({1, 2});
+    scenario.config.shard_count = std::max(scenario.config.shard_count, 2U);
   }
   return scenario;
 }

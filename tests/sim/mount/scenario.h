@@ -37,6 +37,6 @@ struct MountScenario {
   Duration duration{};
 };
 
-MountScenario DrawMountScenario(Random& random);
+MountScenario DrawMountScenario(Random& random, bool splits_directories);
 
 }  // namespace firn::sim

@@ -15,7 +15,8 @@ constexpr Duration kSettleTimeout = 2min;
 
 class MountSimulation {
  public:
-  explicit MountSimulation(uint64_t seed) : world_(seed) {}
+  MountSimulation(uint64_t seed, bool splits_directories)
+      : world_(seed), scenario_(DrawMountScenario(random_, splits_directories)) {}
 
   MountStatistics Run() {
     spdlog::warn("{}", scenario_.ToString());
@@ -125,7 +126,7 @@ class MountSimulation {
 
   World world_;
   Random& random_ = world_.GetRandom();
-  const MountScenario scenario_ = DrawMountScenario(random_);
+  const MountScenario scenario_;
   SimulatedKernel kernel_{world_};
   std::vector<Process*> meta_nodes_;
   std::deque<SimulatedMount> mounts_;
@@ -137,8 +138,8 @@ class MountSimulation {
 }  // namespace
 
 // The fibers of the mounts cannot be unwound, so the simulation lasts until the process ends.
-MountStatistics RunMountSimulation(uint64_t seed) {
-  static auto* const simulation = new MountSimulation(seed);
+MountStatistics RunMountSimulation(uint64_t seed, bool splits_directories) {
+  static auto* const simulation = new MountSimulation(seed, splits_directories);
   return simulation->Run();
 }
 

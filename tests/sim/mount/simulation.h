@@ -17,6 +17,6 @@ struct MountStatistics {
 
 // Runs mounts, their kernels' models and a cluster under the workload and faults of `seed`. A violation ends the
 // process.
-MountStatistics RunMountSimulation(uint64_t seed);
+MountStatistics RunMountSimulation(uint64_t seed, bool splits_directories);
 
 }  // namespace firn::sim
