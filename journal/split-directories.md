@@ -16,7 +16,7 @@ cores the cluster had. [The design](../docs/split-directories.md) gives a direct
 | `mtime` | The latest of any partition, with a mark for a time that was set | One shared time makes each create a transaction. Without the mark, a future time from `utimensat` would hide later changes |
 | The link count | Two readings with equal versions, or else a transaction | A plain sum can count a renamed subdirectory twice or not at all, and `find` then skips directories |
 | `chmod` and `rmdir` | Sent as for a whole directory; the refusal tells the client to make a transaction | Asking first costs each whole directory a request |
-| The size of a directory | Counted at random additions, about 12 times for each `split_name_count` | A stored counter changes each directory's inode, and is missing in older ones |
+| The size of a directory | Counted at sampled additions, about 12 times for each `split_name_count` | A stored counter changes each directory's inode, and is missing in older ones |
 
 A filter has one byte for each name, and is built while one log entry is applied. That limits a split to 131,072 names, twice the size
 at which it starts.
@@ -34,14 +34,30 @@ A rename between partitions is a one-round commit, and leaves the name remote fr
 
 ## Measurements
 
-`client_load mix --directories 1`, 600 clients and 16 shards on a busy machine, for each operation:
+`client_load mix --directories 1` with 3,000 clients, offered 200,000 operations a second. One quiet 32-core machine runs the clients and all
+three replicas, without polling. One run of each; the CPU times are for each operation.
 
-| | Log entries | Busiest shard thread | All shard threads |
-| --- | --- | --- | --- |
-| Whole | 0.42 | 28 µs | 55 µs |
-| Split | 1.3 | 13 µs | 270 µs |
+| Partitions | Operations a second | Log entries | Busiest shard thread | All shard threads | All threads, with the clients |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 33,500 | 0.39 | 36 µs | 69 µs | 318 µs |
+| 4 | 60,900 | 0.96 | 18 µs | 110 µs | 359 µs |
+| 8 | 66,000 | 1.13 | 13 µs | 157 µs | 419 µs |
+| 16 | 53,400 | 1.23 | 15 µs | 289 µs | 570 µs |
 
-The automatic triggers are off until a quiet machine has confirmed the gain.
+The estimate had been three times the rate, and the gain is two times: with 8 partitions, 28 of the 32 cores are busy. A rename between partitions
+logs four to six entries instead of one, the later `unlink` of that name four, and smaller batches make each entry dearer. The profile of a
+shard thread has no function of Firn's above 3%. Separate machines were not measured. There the busiest thread sets the limit, which is
+75,000 a second at 13 µs; 200,000 would need 32 partitions at 5 µs.
+
+These runs still had 0.1 to 0.75 revocations for each operation, against 0.02 in the whole directory. A split opens new sessions while the clients
+are overloaded, so their first round trips are long. The shard took those clients for distant and granted them leases in a
+[contended directory](contended-directories.md). That test now applies only to mounts, which alone use brief leases, and the count is 0.
+
+## Triggers
+
+A split is permanent and triples the log entries of this mix, so it must not follow from a queue that has another cause, such as a busy
+machine. One saturated thread adds about 9,000 names a second in this mix, and the trigger demands 3,000. The trigger by size gains no speed by itself. It spreads the disk space,
+and it acts while the directory is still small enough for a filter.
 
 ## Checks
 
@@ -49,6 +65,8 @@ The automatic triggers are off until a quiet machine has confirmed the gain.
 | --- | --- |
 | `specs/split.pml` | Passes; each of five broken variants fails |
 | `firn_sim --split`, 515 seeds with 3,584 splits and 7,200 faults | No failure |
-| The audit with `--split-name-count 4` | No violation |
+| The audit with `--split-name-count 4`, 512,000 calls and 64 faults | No violation |
+| `firn_mount_sim --split`, 650 seeds | None fails on a name or a directory. In 3, a file's size is wrong beside an extending write; not analysed |
+| 210 system tests of other features with `--split-name-count=2` | Two fail. An incremental backup is larger than the test allows, and an undelete does not warn of an expired name, because a split resets the count of deletions |
 
 A page of a split directory is not one instant, which POSIX does not demand. So the simulator checks each name of such a page alone, as the audit does.

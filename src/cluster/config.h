@@ -74,8 +74,8 @@ struct ClusterConfig {
 
   // A directory is split over shards when it has this many names, or when it overloads its shard. 0 never splits by
   // size.
-  uint32_t split_name_count = 0;
-  bool split_hot_directories = false;
+  uint32_t split_name_count = 65'536;
+  bool split_hot_directories = true;
 
   Duration lease_duration = 3s;
   // A client uses its leases only for this long after its last request to their shard, so a new leader waits no longer

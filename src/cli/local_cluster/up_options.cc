@@ -9,6 +9,7 @@
 #include "cluster/config_file.h"
 #include "cluster/placement.h"
 #include "cluster/units.h"
+#include "common/partitions.h"
 #include "runtime/certificates.h"
 
 namespace firn {
@@ -81,14 +82,14 @@ void UpOptions::AddQuantity(CLI::App& command, const std::string& name, Value Cl
 }
 
 void UpOptions::AddCount(CLI::App& command, const std::string& name, uint32_t ClusterConfig::* field,
-                         const std::string& description) {
+                         const std::string& description, std::optional<uint32_t> max_count) {
   const auto store = [this, field](uint32_t count) {
     changes_.emplace_back([field, count](ClusterConfig& config) { config.*field = count; });
   };
   const uint32_t default_count = ClusterConfig().*field;
   command.add_option_function<uint32_t>(name, store, description)
       ->transform(RemoveLeadingZeros)
-      ->check(MakeRangeValidator(std::min(default_count, 1U), kMaxCount))
+      ->check(MakeRangeValidator(max_count ? 0 : std::min(default_count, 1U), max_count.value_or(kMaxCount)))
       ->default_str(std::to_string(default_count));
 }
 
@@ -145,7 +146,8 @@ void UpOptions::AddTo(CLI::App& command) {
            "Handler threads of each metadata server; 0 selects one for each shard");
   command.get_option("--meta-threads")->default_str(std::to_string(GetDefaultMetaThreadCount()));
   AddCount(command, "--split-name-count", &ClusterConfig::split_name_count,
-           "A directory with this many names is split over the shards; 0 splits none for its size");
+           "A directory with this many names is split over the shards; 0 splits none for its size",
+           kMaxSplitNameCount / 2);
   AddCount(command, "--archive-drives", &ClusterConfig::archive_drive_count, "Drives over all archive nodes");
   AddQuantity(command, "--archive-mount-latency", &ClusterConfig::archive_mount_latency, "Time to mount a volume");
   AddQuantity(command, "--archive-seek-time", &ClusterConfig::archive_full_seek_time,
@@ -199,7 +201,7 @@ void UpOptions::AddTo(CLI::App& command) {
   add_switch("restore-on-fault", &ClusterConfig::restore_on_fault,
              "A page fault on released data waits for its restore (default: on)");
   add_switch("split-hot-directories", &ClusterConfig::split_hot_directories,
-             "A directory that overloads its shard is split (default: off)");
+             "A directory that overloads its shard is split (default: on)");
   add_switch("root-squash", &ClusterConfig::root_squash, "The mounts treat uid 0 as nobody (default: off)");
 }
 

@@ -31,8 +31,9 @@ class UpOptions {
   template <typename Value>
   void AddQuantity(CLI::App& command, const std::string& name, Value ClusterConfig::* field,
                    const std::string& description);
+  // With `max_count`, the option also accepts 0.
   void AddCount(CLI::App& command, const std::string& name, uint32_t ClusterConfig::* field,
-                const std::string& description);
+                const std::string& description, std::optional<uint32_t> max_count = std::nullopt);
 
   void AddBackendOptions(CLI::App& command);
 

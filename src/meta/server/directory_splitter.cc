@@ -17,7 +17,8 @@ namespace {
 // large share of the shard's. Only new names go to other shards, so a split cannot help a directory that is only read.
 constexpr Duration kIntervalDuration = 1s;
 constexpr Duration kMinMeanQueueTime = 1ms;
-constexpr uint64_t kMinAdditionsPerSecond = 1000;
+// A directory that saturates a thread gains about 9,000 names a second. At a low rate the queue has another cause.
+constexpr uint64_t kMinAdditionsPerSecond = 3000;
 constexpr uint64_t kMaxHotDirectoryCount = 4;
 // With fewer, the renames between the partitions cost more than the further shards gain.
 constexpr ShardId kMinShardCountForHotSplit = 4;
@@ -25,6 +26,7 @@ constexpr ShardId kMinShardCountForHotSplit = 4;
 // No counter has the size of a directory. Its names are counted at random, about this often while it gains
 // split_name_count of them.
 constexpr uint64_t kSizeCheckCount = 12;
+constexpr uint64_t kGoldenRatio = 0x9e37'79b9'7f4a'7c15;  // Hashes a log index.
 constexpr size_t kNamesPerPage = 2048;
 constexpr Duration kPagePause = 1ms;
 
@@ -76,7 +78,8 @@ void DirectorySplitter::HandleApplied(const pb::Command& command) {
 
 void DirectorySplitter::RecordAdditions(Fid directory, uint64_t count) {
   const ClusterConfig& config = core_.GetConfig();
-  if (config.split_name_count != 0 && GetRandom() % config.split_name_count < count * kSizeCheckCount)
+  const uint64_t sample = (core_.GetAppliedIndex() * kGoldenRatio) >> 32;
+  if (config.split_name_count != 0 && sample % config.split_name_count < count * kSizeCheckCount)
     StartSplit(directory, config.split_name_count);
   if (!config.split_hot_directories) return;
   if (GetNow() >= interval_.start_time + kIntervalDuration) SplitHotDirectories(std::exchange(interval_, {}));

@@ -165,7 +165,7 @@ class HotDirectoryTest : public SplitDirectoryTest, public testing::WithParamInt
 };
 
 TEST_P(HotDirectoryTest, DirectoryIsSplitOnlyIfRequestsQueue) {
-  world_.GetFabric().GetQueueConditions().request_cost = GetParam() ? 300us : 0us;
+  world_.GetFabric().GetQueueConditions().request_cost = GetParam() ? 200us : 0us;
   const TimePoint end_time = world_.GetNow() + 2500ms;
   const auto create_until_end = [&]() -> Task<> {
     while (world_.GetNow() < end_time) {
