@@ -7,8 +7,8 @@ constexpr Duration kPeriod = 1s;
 // In this period and the previous one. A lease and its revocation cost as much as four inspected permission checks.
 constexpr uint32_t kMinBusyLookupCount = 4;
 // Between the requests for such a directory, if the kernel can keep its permissions.
-constexpr Duration kMinRequestInterval = 2ms;
-constexpr Duration kMaxRequestInterval = 256ms;
+constexpr Duration kMinRequestInterval = 4ms;
+constexpr Duration kMaxRequestInterval = 2s;
 
 // For any other lease, which ends with the next change. It was worth its requests if it has covered this many lookups.
 constexpr uint32_t kMinLeasedLookupCount = 16;
@@ -44,7 +44,10 @@ TimePoint DirectoryTimes::GetOutdatedTimesExpiry(Fid directory) {
 }
 
 void DirectoryTimes::RecordResponse(Fid directory, TimePoint request_time) {
-  if (allows_outdated_times_) directories_.Update(directory).response_expiry = request_time + kMaxOutdatedDuration;
+  if (!allows_outdated_times_) return;
+  Directory& state = directories_.Update(directory);
+  state.response_expiry = request_time + kMaxOutdatedDuration;
+  state.request_interval = {};
 }
 
 bool DirectoryTimes::ShouldRequestLease(Fid directory) {
@@ -57,10 +60,11 @@ bool DirectoryTimes::ShouldRequestLease(Fid directory) {
   }
   const bool is_busy = state.lookup_count + state.previous_lookup_count >= kMinBusyLookupCount;
   const bool is_due = is_busy && (can_invalidate_ || allows_outdated_times_)
-                          ? now >= state.request_time + std::max(state.request_interval, kMinRequestInterval)
+                          ? now >= state.request_time + state.request_interval
                           : state.check_count > state.max_check_count;
   if (!is_due) return false;
   state.request_time = now;
+  state.request_interval = std::clamp(2 * state.request_interval, kMinRequestInterval, kMaxRequestInterval);
   state.check_count = state.unchecked_lookup_count = 0;
   return true;
 }
@@ -71,8 +75,7 @@ Task<bool> DirectoryTimes::InvalidateTimes(Fid directory) {
   Directory* state = can_invalidate_ ? directories_.Find(directory) : nullptr;
   if (state == nullptr || state->last_name.empty()) co_return false;
   const int error_number = co_await notifier_.ExpireEntry(directory, state->last_name, GetNow() + kLockTimeout);
-  Duration& interval = directories_.Update(directory).request_interval;
-  interval = error_number == 0 ? 0s : std::clamp(2 * interval, 2 * kMinRequestInterval, kMaxRequestInterval);
+  if (error_number == 0) directories_.Update(directory).request_interval = {};
   co_return error_number == 0;
 }
 

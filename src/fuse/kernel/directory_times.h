@@ -52,7 +52,7 @@ class DirectoryTimes {
     uint32_t unchecked_lookup_count = 0;  // Before the first of these checks.
     TimePoint request_time;
     TimePoint response_expiry;
-    // These double after each lease that was not worth its requests.
+    // These double with each request, until a lease has been worth its requests.
     uint32_t max_check_count = 0;
     Duration request_interval{};
 
