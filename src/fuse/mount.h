@@ -21,13 +21,13 @@ struct MountOptions {
   // mounts whose files rarely change; see journal/kernel-caching.md.
   bool cache_file_names = false;
 
-  // Optional. It must outlive RunMount.
   // stat may show the times and the link count of a busy directory from up to 1 s ago. On Linux 6.18 that saves the
-  // main job a third of its FUSE requests. Off, because programs take an equal mtime for an unchanged directory. Turn
+  // main job a quarter of its FUSE requests. Off, because programs take an equal mtime for an unchanged directory. Turn
   // it on for hosts without such programs; see journal/path-walks.md.
   bool allows_outdated_directory_times = false;
   // False gives any kernel the request counts of Linux 6.18; see DirectoryTimes.
   bool invalidates_only_times = true;
+  // Optional. It must outlive RunMount.
   RequestObserver* request_observer = nullptr;
 
   // Optional. Runs on the mount's event loop. The arguments outlive the handler.

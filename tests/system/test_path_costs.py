@@ -46,7 +46,9 @@ class MeteredMount:
 
     def read_counts(self):
         """By opcode, by method and by file in /proc."""
-        pattern = r'firn_(fuse_requests_total|proc_reads_total|rpc_duration_seconds_count)\{.*(opcode|file|method)="(\w+)"'
+        pattern = (
+            r'firn_(fuse_requests_total|proc_reads_total|rpc_duration_seconds_count)\{.*(opcode|file|method)="(\w+)"'
+        )
         counts = collections.Counter()
         for series, value in scrape_metrics(self.address).items():
             if match := re.match(pattern, series):
@@ -128,7 +130,9 @@ def list_excess_costs(mount, averages):
             "stack": inspection_count if call in (stat_absent_name, stat_file) else 0,
         }
         costs = averages[call]
-        excess_costs += [(call.__name__, name, costs[name]) for name in limits if costs[name] > limits[name] + TOLERANCE]
+        excess_costs += [
+            (call.__name__, name, costs[name]) for name in limits if costs[name] > limits[name] + TOLERANCE
+        ]
     return excess_costs
 
 
