@@ -3,6 +3,7 @@
 import collections
 import contextlib
 import ctypes
+import itertools
 import os
 import re
 import struct
@@ -152,7 +153,7 @@ def test_calls_in_a_changing_directory_stay_within_their_costs(cluster, invalida
 
 def count_shard_runs(mount_point):
     shards = [(mount_point / path).stat().st_ino >> SHARD_SHIFT for path in [*reversed(Path(PATH).parents), PATH]]
-    return 1 + sum(first != second for first, second in zip(shards, shards[1:]))
+    return 1 + sum(first != second for first, second in itertools.pairwise(shards))
 
 
 def test_cold_path_costs_one_rpc_for_each_shard(cluster):
