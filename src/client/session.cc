@@ -119,13 +119,13 @@ void Session::RecordContact(TimePoint send_time) {
   contacted_.NotifyAll();
 }
 
-bool Session::HandleFailure(uint64_t session_id, Status& error, bool is_mutation, TimePoint start_time) {
+bool Session::HandleFailure(uint64_t session_id, Status& error, bool is_mutation, Duration wait_time) {
   if (error.code() == pb::SESSION_EXPIRED) {
     MarkExpired(session_id);
     if (!is_mutation || error.detail() == 0) return true;
     error = Status(pb::TIMED_OUT, fmt::format("the session with shard {} expired during a request", shard_));
   } else if (IsTransient(error.code())) {
-    if (GetNow() - start_time >= kMaxFailFastDuration) context_.fail_fast_window.Open();
+    if (wait_time >= kMaxFailFastDuration) context_.fail_fast_window.Open();
     if (!is_mutation) error = Status(pb::UNAVAILABLE, error.message());
   }
   return false;

@@ -137,7 +137,7 @@ class Session {
   // The shard has answered a request of the current session that was sent at `send_time`.
   void RecordContact(TimePoint send_time);
   // Returns true if the request is to be sent again in a new session.
-  bool HandleFailure(uint64_t session_id, Status& error, bool is_mutation, TimePoint start_time);
+  bool HandleFailure(uint64_t session_id, Status& error, bool is_mutation, Duration wait_time);
   // For a response from the leader of `term`. Returns false if the cache belongs to another session or term.
   bool RenewSessionLease(uint64_t session_id, uint64_t term, TimePoint send_time, uint64_t duration_ms);
   // Renews the session lease, removes the leases that may not be used, and returns the expiry of the others.
@@ -236,7 +236,9 @@ Task<Result<Response>> Session::Call(Method<Request, Response> method, Request& 
       if (response.ok()) co_return response;
       error = response.status();
     }
-    if (!HandleFailure(request.session().session_id(), error, kIsMutation, send_times.first)) co_return error;
+    // A stall of this process must not turn the short timeout of a prefetch into a long wait for the shard.
+    const Duration wait_time = std::min(GetNow(), deadline) - send_times.first;
+    if (!HandleFailure(request.session().session_id(), error, kIsMutation, wait_time)) co_return error;
   }
 }
 

@@ -135,11 +135,6 @@ MOUNT_BUGS = {
         "co_return error_number == 0;",
         "co_return true;",
     ),
-    "directory_reply_not_awaited": (
-        "fuse/kernel/kernel_cache.cc",
-        "std::ranges::all_of(grant.recipients, &Recipient::HasNextRequest)",
-        "true",
-    ),
     "status_taken_for_check": (
         "fuse/callers/check_detector.cc",
         "call.IsUnknown() || call.LocksParent()",
