@@ -39,6 +39,21 @@ would have stopped repairs, so only the removals are dropped, and an inventory c
 One case remains. A leader that has diverged unnoticed can copy its state to a lagging follower, and outvote the right replica. That is why an
 outvoted store is kept as `shard-N.corrupt`.
 
+## A replica that aborts before the check
+
+The first tests removed an inode with its extents, which the state machine tolerates. Removing each table in turn from a stopped follower
+showed that 3 of 15 are not tolerated: names, chunk references and sessions. The replica failed an invariant while it loaded its state or
+applied the next entries, which precede any check. That repeated at every start, and kept the node's other shards down too.
+
+| Option | Result |
+| --- | --- |
+| Mark the store corrupt, as a checksum mismatch does | A bug that makes one entry abort all replicas would discard all their stores. |
+| Survive the failed check, and suspend the replica | The state machine is then half way through an entry, and its caches no longer match the store. |
+| Record the index, abort, and ask the voters at the next start | Chosen. A majority that has applied the entry shows that this store is at fault. It costs one restart, and two stores of a thread-local pointer for each entry. |
+
+Without that majority the replica tries again. So it still needs the operator if it cannot load a state that is ahead of what the others
+have applied after a restart of all. I/O errors record nothing, because they say nothing about the state.
+
 ## Cost
 
 One shard with 3 million imported files (152 MiB on disk), on a heavily loaded machine, by the processes' CPU time:

@@ -4,6 +4,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/failure_callback.h"
+
 namespace firn {
 namespace {
 
@@ -15,6 +17,7 @@ void SetAbortHook(AbortHook hook) { abort_hook = hook; }
 
 void AbortProcess(std::string_view message, std::source_location location) {
   if (abort_hook != nullptr) abort_hook(message);
+  if (message.starts_with("check failed: ")) RunFailureCallback();  // An I/O error says nothing about the state.
   spdlog::critical("{}:{}: {}", location.file_name(), location.line(), message);
   spdlog::default_logger()->flush();
   std::abort();

@@ -1,5 +1,6 @@
 """Replicas whose stores differ or are corrupt, although no read has failed."""
 
+import os
 import subprocess
 from pathlib import Path
 
@@ -64,6 +65,47 @@ def test_diverged_replica_is_rebuilt_under_load(cluster):
     assert (Path(node.data_dir) / "shard-1.corrupt").is_dir()
     assert [get_replica(cluster, name)["divergences_found"] for name in ("meta-1", "meta-2")] == [0, 0]
     assert_same_bytes((cluster.mounts[1] / "file").read_bytes(), content)
+
+
+def delete_table(cluster, node, table):
+    command = [cluster.binary_directory / "firn_delete_records", Path(node.data_dir) / "shard-1", table.hex()]
+    assert int(subprocess.check_output(command)) > 0
+
+
+def start_until_aborted(cluster, name):
+    def count_aborts():
+        return cluster.read_logs()[name].count("[critical]")
+
+    abort_count = count_aborts()
+    cluster.expected_aborts.add(name)
+    cluster.run_firn("cluster", "start", "--dir", cluster.directory, name, check=False)
+    wait_until(lambda: count_aborts() > abort_count and not cluster.get_process(name).pid, f"an abort of {name}")
+
+
+@pytest.mark.parametrize("table", [b"c", b"S"], ids=["chunk_references", "sessions"])
+def test_replica_that_fails_an_invariant_is_rebuilt_once_a_majority_has_applied_the_entry(cluster, table):
+    """Without its chunk references, a replica aborts at the truncation; without its sessions, at its start."""
+    contents = [write_file(cluster.mounts[0] / name, FILE_SIZE) for name in ("kept", "truncated")]
+    wipe_node(cluster, "meta-2")
+    node = cluster.get_process("meta-2")
+    cluster.kill(node)
+    delete_table(cluster, node, table)
+    os.truncate(cluster.mounts[0] / "truncated", 0)
+    start_until_aborted(cluster, "meta-2")
+
+    # One other replica does not show that the entry can be applied.
+    with cluster.pause(cluster.get_process("meta-1")):
+        cluster.run_firn("cluster", "start", "--dir", cluster.directory, "meta-2", check=False)
+        assert "no majority has applied it" in cluster.read_logs()["meta-2"]
+    wait_until(lambda: not cluster.get_process("meta-2").pid, "the second abort")
+    assert not (Path(node.data_dir) / "shard-1.corrupt").exists()
+
+    write_file(cluster.mounts[0] / "later", 1)
+    cluster.start(node)
+    wait_until_verified(cluster, "meta-2", divergence_count=1)
+    assert (Path(node.data_dir) / "shard-1.corrupt").is_dir()
+    assert_same_bytes((cluster.mounts[1] / "kept").read_bytes(), contents[0])
+    cluster.assert_fsck_passes()
 
 
 @pytest.mark.cluster_options(meta_scrub_interval="2s")

@@ -4,6 +4,7 @@
 
 #include "cluster/meta_methods.h"
 #include "common/retry_delays.h"
+#include "meta/membership/failed_replica.h"
 
 namespace firn::meta {
 namespace {
@@ -93,12 +94,17 @@ std::vector<ShardId> ReplicaHost::ListGroups(const pb::ClusterMap& map, bool is_
 
 Task<Result<std::unique_ptr<HostedReplica>>> ReplicaHost::StartReplica(const pb::ClusterMap& map, ShardId group) {
   absent_groups_.erase(group);
-  const auto& voters = map.groups(static_cast<int>(group)).initial_voters();
-  const auto hosts = GetGroupHosts(map, group);
-  return start_replica_(
-      {.group = group,
-       .initial_voters = {voters.begin(), voters.end()},
-       .is_redundant = map.groups(static_cast<int>(group)).voters_size() > 1 && Contains(hosts, environment_.node)});
+  const pb::GroupPlacement& placement = map.groups(static_cast<int>(group));
+  std::vector<NodeId> voters(placement.voters().begin(), placement.voters().end());
+  raft::ReplicaOptions options{
+      .group = group,
+      .initial_voters = {placement.initial_voters().begin(), placement.initial_voters().end()},
+      .is_redundant = voters.size() > 1 && Contains(GetGroupHosts(map, group), environment_.node)};
+  const Result<bool> is_discarded = co_await DiscardStoreIfFailedAlone(
+      environment_, *environment_.reactors[reactor_index_].network, group, std::move(voters));
+  FIRN_CO_RETURN_IF_ERROR(is_discarded);
+  if (*is_discarded) ++divergence_counts_[group];
+  co_return co_await start_replica_(std::move(options));
 }
 
 // A crash in between leaves a replica that looks like one on an old disk, and that its group no longer counts.

@@ -2,7 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include "meta/membership/failed_replica.h"
 #include "meta/state/record_counts.h"
+#include "raft/applied_state.h"
 
 namespace firn::meta {
 namespace {
@@ -30,7 +32,11 @@ Task<Result<std::unique_ptr<HostedReplica>>> Shard::Start(const Environment& env
   Result<std::unique_ptr<KeyValueStore>> store = co_await environment.disk->OpenStore(
       GetStorePath(id), {.has_own_log = false, .is_rebuildable = options.is_redundant});
   FIRN_CO_RETURN_IF_ERROR(store);
-  auto shard = std::make_unique<Shard>(environment, network, router, id, std::move(*store));
+  const Result<raft::AppliedState> applied = raft::LoadAppliedState(**store);
+  FIRN_CO_RETURN_IF_ERROR(applied);
+  std::unique_ptr<Shard> shard;
+  RunRecordingFailure(environment, id, applied->position.index,
+                      [&] { shard = std::make_unique<Shard>(environment, network, router, id, std::move(*store)); });
   FIRN_CO_RETURN_IF_ERROR(shard->CheckFormatVersion());
 
   options.store = shard->store_.get();
@@ -68,7 +74,9 @@ void Shard::Apply(uint64_t index, std::string_view command_bytes, WriteBatch& ba
   auto command = ParseStored<pb::Command>(command_bytes);
   if (const Status status = CheckCommandVersionIsSupported(command.version(), "a log entry"); !status.ok())
     AbortProcess(status.message());
-  ShardStateMachine::Outcome outcome = state_machine_.Apply(index, command, batch);
+  ShardStateMachine::Outcome outcome;
+  RunRecordingFailure(environment_, state_machine_.GetState().shard(), index,
+                      [&] { outcome = state_machine_.Apply(index, command, batch); });
   if (!leader_) return;
   if (outcome.is_reloaded) {
     leader_.reset();
@@ -90,7 +98,8 @@ void Shard::Apply(uint64_t index, std::string_view command_bytes, WriteBatch& ba
 }
 
 void Shard::Reload() {
-  state_machine_.Reload();
+  RunRecordingFailure(environment_, state_machine_.GetState().shard(), replica_->GetAppliedIndex(),
+                      [this] { state_machine_.Reload(); });
   if (const Status status = CheckFormatVersion(); !status.ok()) AbortProcess(status.message());
 }
 
