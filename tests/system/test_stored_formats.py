@@ -60,6 +60,19 @@ def assert_paths_are_found(cluster, inodes):
     assert actual == {name: inode["st_ino"] for name, inode in inodes.items()}
 
 
+def assert_replicas_agree(cluster):
+    """Each replica has replayed another part of the old log, and a difference in any byte would rebuild it."""
+
+    def list_checked_replicas():
+        replicas = [replica for shard in cluster.get_status()["shards"] for replica in shard["replicas"]]
+        return (
+            all(replica.get("scrub_passes_completed") or replica.get("disputed") for replica in replicas) and replicas
+        )
+
+    replicas = wait_until(list_checked_replicas, "the state checks", timeout=60)
+    assert [replica for replica in replicas if replica["disputed"] or replica["divergences_found"]] == []
+
+
 def release_tree(cluster, directory):
     """Releases are refused until the stored session of the crashed mount has expired, since it may have open files."""
 
@@ -77,9 +90,10 @@ def test_stored_cluster_is_intact_and_usable(stopped_cluster, name):
     expected = load_cluster(cluster, STORED_CLUSTER_DIRECTORY / f"{name}.tar.xz")
 
     # The mount latency keeps the stored requests from completing, and the purge delay keeps the purge record.
-    start_on_new_ports(cluster, mounts=1, archive_mount_latency="1h", purge_delay="36500d")
+    start_on_new_ports(cluster, mounts=1, archive_mount_latency="1h", purge_delay="36500d", meta_scrub_interval="2s")
     mount = cluster.mounts[0]
     assert describe_inodes(mount) == expected["inodes"]
+    assert_replicas_agree(cluster)
     stamps = [tomllib.loads(path.read_text()) for path in cluster.directory.glob("data/*/identity.toml")]
     assert {stamp["format_version"] for stamp in stamps} == {"4"}
     assert_paths_are_found(cluster, expected["inodes"])
