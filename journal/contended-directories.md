@@ -23,6 +23,8 @@ The subscriptions bought 0.6 lookups with 0.9 polls. A lookup costs the same wit
 | That create does not restart the session's poll | With over 250 sessions a writable file shortened the poll, at up to one more poll a second for each session. Not measured |
 | The position is reported only after a failed poll, an attach or a close | One request a second for each session that changes anything: 0.02 above, and 0.4 for each operation of 3,000 mounts. The price: a restart that leaves the connection silent is reported after up to 6 s instead of 2 s, on a shard with over 1,000 clients |
 | A directory's times are revoked while the change of a file replicates | Path walks lease them. With 32 mounts a mutation had 0.65 polls, which had followed its commit. Revoking `LIST` with them marked the directory as contended, and the kernel could then not keep its permissions |
+| A client's own `chmod` does not count as contention | `chmod -R` changes a directory before its files, and the shard then refused the directory's attributes for 1 s. 300 files cost 190 `GetInode` and 605 inspected checks, and now 2 and 1 |
+| A listed page is fetched also if only the names are leased | `rm -rf` within a lease of a `chmod -R` sent one `GetInode` for each file |
 | The permission check after `CREATE` is answered from the reply | One `GetInode` for each create: 0.14 |
 
 ## Options

@@ -78,8 +78,10 @@ bool LeaseTable::CountNewLease(uint64_t session_id) {
 }
 
 void LeaseTable::Revoke(const pb::Lease& changed, TimePoint now, HolderVisitor visitor, uint64_t writer_session_id) {
-  // The reply to a write revokes the writer's own leases without a message, so those are no sign of contention.
-  const uint64_t uncounted_session_id = (changed.bits() & pb::LEASE_LAYOUT) != 0 ? writer_session_id : 0;
+  // The reply to a write or a chmod revokes the writer's own leases without a message, so those are no sign of
+  // contention.
+  const uint64_t uncounted_session_id =
+      (changed.bits() & (pb::LEASE_LAYOUT | pb::LEASE_PERM)) != 0 ? writer_session_id : 0;
   uint32_t revoked_bits = 0;
   const auto entry = index_.find(MakeKey(changed));
   if (entry != index_.end() && (entry->second->held_bits & changed.bits()) != 0 &&
