@@ -73,4 +73,7 @@ Both were tested in the simulator. The run with 3,000 mounts was not repeated.
 ## Scans of `/proc` in step
 
 With 32 mounts on one host, a fifth of their CPU time went to the search for working directories: about 17 ms in each mount, once a second. All mounts began that
-second with the load, so they scanned at the same time. The interval is now random. Its effect on the p99 was not measured by itself.
+second with the load, so they scanned at the same time. The interval is now random. Its effect was not measured by itself.
+
+**Wrong guesses.** These scans and the late revocations were suspected of a p99 of 20 to 40 ms on an idle machine. A log of all waits over 3 ms showed no slow
+revocation. It showed a `GETATTR` that blocked the mount's loop for 30 to 45 ms, and the changes that waited for that mount's acknowledgement.
