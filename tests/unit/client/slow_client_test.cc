@@ -152,6 +152,7 @@ TEST_F(SlowClientTest, ConcurrentRenamesToOneNameNeedFewAttemptsEach) {
     CreateFile(first_, names.emplace_back(std::to_string(index)), {}, directory_);
   first_.request_counts.clear();
   std::vector<Task<Status>> renames;
+  renames.reserve(names.size());
   for (const std::string& name : names)
     renames.push_back(first_->Rename(root_, directory_, name, directory_, "target"));
   for (const Status& status : Run(first_, WhenAll(std::move(renames)))) EXPECT_OK(status);
