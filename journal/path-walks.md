@@ -43,7 +43,7 @@ The kernel caches a directory's permissions only with its times. It also drops t
 | --- | --- |
 | Lease the times again after each change | The earlier design: a round trip for each check, and a revocation for each change |
 | Answer a check from the permission lease, without a timeout. Chosen | `/proc/PID/syscall` (4 us with an open descriptor) recognizes a change, and otherwise `stack` (15 us) tells a check from `stat`. Together 14% of a saturated loop |
-| Expire a child's dentry, which on 7.3 invalidates only the times. Chosen where a probe finds that | No check and no inspection in a serial test of one writer. It needs a lease, which the shard refuses while any change in the directory is unacknowledged, and the directory's lock within 1 ms. On the loaded machine the main job gained only 0.2 to 0.5 requests. No quiet 7.3 machine was measured |
+| Expire a child's dentry, which on 7.3 invalidates only the times. Chosen where a probe finds that | No check and no inspection in a serial test of one writer. It needs a lease, which the shard refuses while any change in the directory is unacknowledged, and the directory's lock within 1 ms. On the loaded machine the main job gained only 0.2 to 0.5 requests, for up to 0.3 more RPCs and no less CPU time. No quiet 7.3 machine was measured |
 | `NOTIFY_STORE` of 0 bytes, which needs no lock | Kernels have refused it for directories since May 2026. Not built |
 | A `readdir` by the mount, which invalidates only the atime | `ls -l` does not ask for the atime, and would show an old mtime. Not built |
 | Give a check the caller as the owner, which skips the ACL | Other users' concurrent checks read the same inode. Not built |
