@@ -67,6 +67,6 @@ and it acts while the directory is still small enough for a filter.
 | `firn_sim --split`, 515 seeds with 3,584 splits and 7,200 faults | No failure |
 | The audit with `--split-name-count 4`, 512,000 calls and 64 faults | No violation |
 | `firn_mount_sim --split`, 650 seeds | None fails on a name or a directory. In 3, a file's size is wrong beside an extending write; not analysed |
-| 210 system tests of other features with `--split-name-count=2` | Two fail. An incremental backup is larger than the test allows, and an undelete does not warn of an expired name, because a split resets the count of deletions |
+| 210 system tests of other features with `--split-name-count=2` | Two fail. An incremental backup is larger than the test allows, and in some runs an undelete does not warn of an expired name. A split resets the count of deletions, and there it races with the first `unlink` |
 
 A page of a split directory is not one instant, which POSIX does not demand. So the simulator checks each name of such a page alone, as the audit does.

@@ -3,6 +3,7 @@
 import errno
 import json
 import os
+import shutil
 import stat
 import subprocess
 
@@ -279,3 +280,17 @@ def test_audit_with_every_directory_split(stopped_cluster):
     report = check_history([history_directory])
     assert not report.violations, "\n".join([*map(str, report.violations[:10]), *summarize_report(report)])
     assert any("split directory" in log for log in stopped_cluster.read_logs().values())
+
+
+@pytest.mark.cluster_options(shards=SHARD_COUNT, mounts=2, purge_delay="2s")
+def test_undelete_reports_expired_names_of_any_partition(cluster):
+    directory, _ = create_split_directory(cluster)
+    create_files(directory)
+    cluster.archive_and_release(directory)
+    for name in NAMES:
+        (directory / name).unlink()
+    wait_until(lambda: cluster.get_status()["hsm"]["pending_purges"] == 0, "the purge")
+    shutil.rmtree(directory)
+    result = cluster.run_firn("undelete", "-r", directory, check=False)
+    assert (result.returncode, os.listdir(directory)) == (1, ["old"])
+    assert f"the records of at least {len(NAMES)} of its entries have expired" in result.stderr

@@ -41,6 +41,21 @@ class SplitDirectoryTest : public ClientTest {
     }
   }
 
+  Task<> RenameUntilStopped(std::array<std::string, 2> names, const bool& is_stopping) {
+    while (!is_stopping) {
+      EXPECT_OK(co_await first_->Rename(root_, directory_, names[0], directory_, names[1]));
+      std::swap(names[0], names[1]);
+    }
+  }
+
+  Task<> CreateUntil(TimePoint end_time) {
+    while (world_.GetNow() < end_time) {
+      const std::string name = std::to_string(++name_count_);
+      EXPECT_OK(co_await CreateNode(first_, name));
+      co_await Sleep(20ms);
+    }
+  }
+
   Fid directory_ = 0;
   int name_count_ = 0;
 };
@@ -101,19 +116,13 @@ TEST_F(SplitDirectoryTest, PagesHaveEachNameOnceAndInOrder) {
 
 TEST_F(SplitDirectoryTest, LinkCountIsExactBesideRenamesBetweenPartitions) {
   EXPECT_OK(Split());
-  std::array names = {FindName(1), FindName(kShardCount)};
+  const std::array names = {FindName(1), FindName(kShardCount)};
   EXPECT_OK(Run(first_, first_->CreateDirectory(root_, directory_, names[0], 0777)));
   world_.GetFabric().SetDelayFunction([](const sim::Message& message) {
     return message.method == methods::kGetInode.id && message.reactor_key == kFirstShard ? Duration(37ms) : 0ms;
   });
   bool is_stopping = false;
-  const auto rename_until_stopped = [&]() -> Task<> {
-    while (!is_stopping) {
-      EXPECT_OK(co_await first_->Rename(root_, directory_, names[0], directory_, names[1]));
-      std::swap(names[0], names[1]);
-    }
-  };
-  first_.process->Spawn(rename_until_stopped());
+  first_.process->Spawn(RenameUntilStopped(names, is_stopping));
   for (int count = 0; count < 30; ++count) EXPECT_EQ(GetAttributes(second_).link_count(), 3);
   is_stopping = true;
   world_.RunFor(2s);
@@ -167,14 +176,7 @@ class HotDirectoryTest : public SplitDirectoryTest, public testing::WithParamInt
 TEST_P(HotDirectoryTest, DirectoryIsSplitOnlyIfRequestsQueue) {
   world_.GetFabric().GetQueueConditions().request_cost = GetParam() ? 200us : 0us;
   const TimePoint end_time = world_.GetNow() + 2500ms;
-  const auto create_until_end = [&]() -> Task<> {
-    while (world_.GetNow() < end_time) {
-      const std::string name = std::to_string(++name_count_);
-      EXPECT_OK(co_await CreateNode(first_, name));
-      co_await Sleep(20ms);
-    }
-  };
-  for (int count = 0; count < 128; ++count) first_.process->Spawn(create_until_end());
+  for (int count = 0; count < 128; ++count) first_.process->Spawn(CreateUntil(end_time));
   world_.RunFor(5s);
   EXPECT_GT(name_count_, 5000);
   EXPECT_EQ(GetAttributes(second_).has_partitions(), GetParam());
