@@ -20,7 +20,7 @@ The last one needs no race. `test_rename_after_a_refused_retry_in_the_other_dire
 | End a retry at any lookup that follows those of both names | Rejected. A path such as `s/../t/../s` has that sequence, and its retry would end with `ESTALE` |
 | Read the paths at each `ESTALE`, to recognize the call | Rejected. It adds a read of the caller's memory to each rename of a directory, and a repeated call has the same paths |
 
-**Test.** Seeds shift with each commit, so `rename_race_test` stops the renaming thread at each step of the model in turn, for five histories of the source. Its first version showed the first two rows in 8 of 60 cases.
+**Test.** Seeds shift with each commit, so `mount_race_test` stops the renaming thread at each step of the model in turn, for five histories of the source. Its first version showed the first two rows in 8 of 60 cases.
 It silently tested uncached names in some rounds, because a mount that has answered late gets no leases for 3 s.
 
 **The checker** admitted the target's error for any rename of over 10 ms, a limit that the mount no longer had. It is now 100 ms. 500 seeds with three callers on two or three names on each mount passed.

@@ -24,6 +24,7 @@ Task<> LookupHandler::Lookup(fuse_req_t handle, EntryKey key) {
   if (follower_.IsOwnThread(request)) co_return co_await LookupOwnDirectory(request, std::move(key));
   co_await request.ContinuePathWalk(key.second);
   kernel_cache_.GetDirectoryTimes().RecordLookup(key);
+  kernel_cache_.RepeatMissedInvalidation(parent);
   if (prefetcher_.MayMissDirectory(parent, key.second))
     co_await prefetcher_.PrefetchDirectories(request, parent, key.second);
 

@@ -162,6 +162,7 @@ Task<> OpenHandlers::Open(fuse_req_t handle, Fid fid, fuse_file_info info) {
   }
   request.GetCall().ExcludeSource(fid);
   request.GetCall().SetFinalRequestExpected(false);
+  replier_.RecordOpen(fid);
   appends_.RecordOpener(request, info.flags);
   Result<OpenedFile> file = co_await OpenExisting(request.GetCaller(), fid, info.flags);
   if (!file.ok()) co_return request.ReplyToInodeRequest(file.status());

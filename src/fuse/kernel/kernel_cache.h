@@ -94,6 +94,9 @@ class KernelCache final : public CacheObserver {
   // The kernel has forgotten all lookups of `fid`, so no reply with its attributes is on its way.
   void RecordEviction(Fid fid) { attributes_.erase(fid); }
 
+  // For an open of `fid` or a lookup in it. A thread without CPU may have created the inode after its invalidation.
+  void RepeatMissedInvalidation(Fid fid);
+
   // Ends the caching of the names that lead to the directory `fid`.
   Task<> InvalidateNamesOf(Fid fid);
 
@@ -228,6 +231,7 @@ class KernelCache final : public CacheObserver {
   ExpiringMap<Fid, TimePoint> contention_ends_{kMaxContendedDirectoryCount, kContentionDuration};
   ExpiringMap<Fid, EntryKey> granted_names_{kMaxGrantedNameCount, kMaxCallDuration};
   std::deque<RevokedEntry> revoked_entries_;
+  ExpiringMap<Fid, bool> missed_invalidations_{kMaxGrantedNameCount, kMaxCallDuration};
   std::list<NameObserver::Callback> name_callbacks_;
   NameChecker name_checker_;
   Function<TimePoint(Fid)> get_permissions_expiry_;

@@ -1,5 +1,6 @@
-// Renames whose thread loses its CPU at each possible point, while another mount changes their names. The kernel can
-// end a rename from its two lookups alone, so these reach the cases of LookupGuard without a seed.
+// Calls whose thread loses its CPU at each possible point in turn, while another mount changes what they use. Unlike a
+// seed of firn_mount_sim, such a case stays the same when the code changes.
+#include <fcntl.h>
 #include <gmock/gmock.h>
 
 #include <cstdio>
@@ -43,7 +44,7 @@ class Cluster {
 
   World world;
   SimulatedKernel kernel{world};
-  int directory_count = 0;
+  int name_count = 0;
 
  private:
   Cluster() {
@@ -128,7 +129,7 @@ class RenameRaceTest : public testing::TestWithParam<std::tuple<bool, const char
   }
 
   void CreateSource() {
-    const std::string root = std::to_string(++Cluster::Get().directory_count);
+    const std::string root = std::to_string(++Cluster::Get().name_count);
     for (const char* path : {"", "/a", "/b"}) ASSERT_EQ(other_.Create(root + path, S_IFDIR), 0);
     source_ = root + "/a/x";
     target_ = root + "/" + std::get<const char*>(GetParam());
@@ -169,6 +170,7 @@ class RenameRaceTest : public testing::TestWithParam<std::tuple<bool, const char
     ASSERT_TRUE(world_.RunUntil([&] { return result->has_value(); }));
     EXPECT_EQ(*result, EEXIST);
     EXPECT_EQ(world_.Run(other_.model.Remove(other_.thread, target_, /*is_directory=*/true)), 0);
+    EXPECT_EQ(renamer_.Stat("absent"), ENOENT);  // The thread's last lookup is then no possible source.
   }
 
   World& world_ = Cluster::Get().world;
@@ -204,6 +206,30 @@ INSTANTIATE_TEST_SUITE_P(All, RenameRaceTest,
                          Combine(testing::Bool(), Values("a/y", "b/x"),
                                  Values(History::kNone, History::kCached, History::kAbsentAndCached, History::kReplaced,
                                         History::kFailedReverse)));
+
+TEST(OpenRaceTest, DescriptorShowsTheModeThatWasSetDuringItsOpen) {
+  World& world = Cluster::Get().world;
+  Thread opener(Cluster::Get().GetMount(/*cache_file_names=*/false));
+  Thread other(Cluster::Get().GetOtherMount());
+  for (const Duration delay : {300ms, 1500ms}) {
+    for (int step = 0, step_count = 1; step < step_count; ++step) {
+      world.RunFor(kRecoveryTime);
+      const std::string path = std::to_string(++Cluster::Get().name_count);
+      ASSERT_EQ(other.Create(path, S_IFREG), 0);
+      step_count = 0;
+      opener.thread.draw_delay = [&] { return step_count++ == step ? delay : 0s; };
+      KernelModel::File file;
+      const auto result = world.Start(opener.model.Open(opener.thread, path, O_RDONLY, file));
+      ASSERT_TRUE(world.RunUntil([&] { return step_count > step || result->has_value(); }));
+      ASSERT_EQ(world.Run(other.model.ChangeMode(other.thread, path, S_IRUSR)), 0);
+      ASSERT_TRUE(world.RunUntil([&] { return *result == 0; }, kLongDelay));
+      opener.thread.draw_delay = nullptr;
+      EXPECT_EQ(world.Run(opener.model.StatFile(opener.thread, file, opener.status)), 0);
+      EXPECT_EQ(opener.status.mode, S_IFREG | S_IRUSR) << "at step " << step;
+      world.Run(opener.model.Close(opener.thread, file));
+    }
+  }
+}
 
 }  // namespace
 }  // namespace firn::sim
