@@ -53,6 +53,26 @@ These runs still had 0.1 to 0.75 revocations for each operation, against 0.02 in
 are overloaded, so their first round trips are long. The shard took those clients for distant and granted them leases in a
 [contended directory](contended-directories.md). That test now applies only to mounts, which alone use brief leases, and the count is 0.
 
+## A burst of `stat` and `mkdir`
+
+`os.makedirs(directory / rank)` reads the directory's attributes and then changes its link count. With many ranks no two readings agreed, so each
+`stat` was a transaction, and those run one at a time. Calls and the longest call in 5 s, for 160 threads on 40 mounts and 32 shards of a
+busy machine, one run each:
+
+| Each thread repeats | Whole | Split | With the two changes below |
+| --- | --- | --- | --- |
+| `makedirs` | 6,722 to 10,007; 0.2 s | 381; 11.0 s | 5,060; 0.9 s |
+| `makedirs` and `rmdir` | 3,708 to 4,275; 0.5 s | 356; 9.5 s | 880; 2.7 s |
+| `chmod` of the directory | 58,876; 0.2 s | 380; 9.5 s | Not affected |
+
+- **A count that only rises, or only falls, needs no transaction.** Any sum read meanwhile was the count at some moment. The existing version shows
+  the direction, so nothing new is stored. Two readings are not enough: either can have one half of a rename between partitions, unseen by the
+  other. So the middle one of three is returned. Its times and its link count can be of different moments of the call. In the unit test, 320
+  `stat` calls need no transaction instead of 320.
+- **One transaction answers all requests that arrived before it began.** This covers mixed changes: 58 transactions instead of 320.
+
+`chmod` and `rmdir` by many ranks still queue. Sharing would need a list of changes in one transaction.
+
 ## Triggers
 
 A split is permanent and triples the log entries of this mix, so it must not follow from a queue that has another cause, such as a busy

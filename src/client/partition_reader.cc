@@ -1,6 +1,8 @@
 #include "client/partition_reader.h"
 
 #include <algorithm>
+#include <cstdlib>
+#include <utility>
 
 #include "client/path_reader.h"
 #include "common/partitions.h"
@@ -31,21 +33,38 @@ void MergePages(std::vector<Result<DirectoryPage>> partition_pages, uint32_t lim
 
 }  // namespace
 
+// Each change of a partition's link count by 1 adds 1 to its version. So the link counts differ by as much as the
+// versions only if all changes in between were additions, or all were removals.
+bool PartitionReader::IsMonotonic(const Counts& earlier, const Counts& later) {
+  return std::cmp_equal(std::abs(later.link_count - earlier.link_count), later.version - earlier.version);
+}
+
 // The latest times are those of some moment of the reads. A sum of link counts need not be, unless no partition has
-// changed its version since an earlier collection.
+// changed its version since an earlier collection, or the count has moved in one direction from an earlier collection
+// to a later one. Those two also show any rename between partitions of which the sum has only one half.
 Task<Status> PartitionReader::MergeAttributes(InodeInfo& inode, TimePoint deadline) {
   if (MergeCachedAttributes(inode)) co_return Status();
+  inode.name_expiry = {};  // Its lease may be revoked during the reads.
   const Fid fid = inode.attributes.fid();
+  std::optional<Counts> counts_before_previous;
+  pb::Attributes previous_total;
   for (int count = 0; count < kMaxCollectionCount; ++count) {
-    const uint64_t* stored_version = versions_.Find(fid);
-    const uint64_t earlier_version = stored_version == nullptr ? 0 : *stored_version;
+    std::optional<Counts> earlier_counts;
+    if (const Counts* stored_counts = counts_.Find(fid)) earlier_counts = *stored_counts;
     Result<pb::Attributes> total = co_await CollectAttributes(fid, inode.attributes.partitions(), deadline);
     FIRN_CO_RETURN_IF_ERROR(total);
     if (MergeCachedAttributes(inode)) co_return Status();
-    versions_.Update(fid) = total->partition_version();
-    if (total->partition_version() != earlier_version) continue;
-    inode.attributes = *std::move(total);
-    co_return Status();
+    const Counts counts = counts_.Update(fid) = {total->partition_version(), total->link_count()};
+    if (counts.version == earlier_counts.value_or(Counts()).version) {
+      inode.attributes = *std::move(total);
+      co_return Status();
+    }
+    if (counts_before_previous && IsMonotonic(*counts_before_previous, counts)) {
+      inode.attributes = std::move(previous_total);
+      co_return Status();
+    }
+    counts_before_previous = earlier_counts;
+    previous_total = *std::move(total);
   }
   pb::Mutation snapshot;
   snapshot.mutable_update_directory()->set_fid(fid);

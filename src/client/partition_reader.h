@@ -30,6 +30,13 @@ class PartitionReader {
   static constexpr size_t kMaxVersionCount = 1024;
   static constexpr Duration kVersionRetention = 10min;
 
+  // Sums over the partitions.
+  struct Counts {
+    uint64_t version = 0;
+    int64_t link_count = 0;
+  };
+
+  static bool IsMonotonic(const Counts& earlier, const Counts& later);
   // Reads the partitions at different times.
   Task<Result<pb::Attributes>> CollectAttributes(Fid fid, const pb::PartitionRange& range, TimePoint deadline);
   Task<> PrefetchPartition(Fid partition);
@@ -37,8 +44,8 @@ class PartitionReader {
 
   SessionPool& sessions_;
   NamespaceReader& reader_;
-  ExpiringMap<Fid, uint64_t> versions_{kMaxVersionCount, kVersionRetention};  // Of the last CollectAttributes.
-  std::set<Fid> prefetched_partitions_;                                       // With a request in flight.
+  ExpiringMap<Fid, Counts> counts_{kMaxVersionCount, kVersionRetention};  // Of the last CollectAttributes.
+  std::set<Fid> prefetched_partitions_;                                   // With a request in flight.
   TaskScope tasks_;
 };
 

@@ -7,6 +7,7 @@
 #include "meta/namespace/plan.h"
 #include "meta/server/import_guard.h"
 #include "meta/server/pending_targets.h"
+#include "meta/server/shared_readings.h"
 #include "meta/server/tiering_service.h"
 #include "meta/server/transaction_coordinator.h"
 
@@ -50,6 +51,7 @@ class MutationService {
   ImportGuard imports_{core_.GetRouter().GetMapClient()};
   std::map<RequestKey, Notifier> running_attempts_;
   PendingTargets pending_targets_;
+  SharedReadings readings_;
   bool is_disk_accepting_inline_data_ = false;
   // The file and the session of each change that waits in RecallAndExecute, and in WaitForOutdatedPages.
   std::multiset<std::pair<Fid, uint64_t>> blocked_changes_;

@@ -128,6 +128,73 @@ TEST_F(SplitDirectoryTest, LinkCountIsExactBesideRenamesBetweenPartitions) {
   world_.RunFor(2s);
 }
 
+TEST_F(SplitDirectoryTest, LookupGrantsNoNameThatIsRevokedWhileItReadsThePartitions) {
+  EXPECT_OK(Split());
+  world_.RunFor(2s);
+  world_.GetFabric().SetDelayFunction([](const sim::Message& message) {
+    return message.method == methods::kGetInode.id && message.reactor_key == kShardCount ? Duration(300ms) : 0ms;
+  });
+  const auto lookup = world_.Start(*second_.process, second_->Lookup(root_, kRootFid, "directory"));
+  world_.RunFor(100ms);
+  EXPECT_OK(Run(first_, first_->Rename(root_, kRootFid, "directory", kRootFid, "moved")));
+  ASSERT_FALSE(lookup->has_value());
+  ASSERT_TRUE(world_.RunUntil([&] { return lookup->has_value(); }, 5s));
+  EXPECT_OK(**lookup);
+  EXPECT_LE((**lookup)->name_expiry, world_.GetNow());
+}
+
+// The parameter tells whether the subdirectories are also removed.
+class BusyDirectoryTest : public SplitDirectoryTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(BusyDirectoryTest, ConcurrentStatsNeedFewTransactions) {
+  constexpr int kReaderCount = 32;
+  constexpr int kReadCount = 10;
+  EXPECT_OK(Split());
+  int message_count = 0;  // A request and a response for each transaction.
+  filter_ = [&](const sim::Message& message) {
+    message_count += message.method == methods::kPrepare.id && message.reactor_key == kFirstShard ? 1 : 0;
+    return true;
+  };
+  world_.GetFabric().SetDelayFunction([](const sim::Message& message) {
+    return message.method == methods::kGetInode.id && message.reactor_key == kShardCount ? Duration(37ms) : 0ms;
+  });
+  int finished_count = 0;
+  uint32_t started_link_count = 2;
+  uint32_t confirmed_link_count = 2;
+  // These changes need no transaction, because each inode is on the shard of its name.
+  const auto change_until_finished = [&](ShardId shard) -> Task<> {
+    while (finished_count < kReaderCount) {
+      const std::string name = FindName(shard);
+      ++started_link_count;
+      EXPECT_OK(co_await first_->CreateDirectory(root_, directory_, name, 0777, shard));
+      if (GetParam()) {
+        EXPECT_OK(co_await first_->RemoveDirectory(root_, directory_, name));
+        --started_link_count;
+      } else {
+        ++confirmed_link_count;
+      }
+    }
+  };
+  const auto read_repeatedly = [&]() -> Task<> {
+    for (int count = 0; count < kReadCount; ++count) {
+      const uint32_t min_link_count = confirmed_link_count;
+      const Result<InodeInfo> inode = co_await second_->GetAttributes(root_, directory_);
+      EXPECT_OK(inode);
+      EXPECT_GE(inode->attributes.link_count(), min_link_count);
+      EXPECT_LE(inode->attributes.link_count(), GetParam() ? 4 : started_link_count);
+    }
+    ++finished_count;
+  };
+  for (const ShardId shard : {kOwnShard, kShardCount}) first_.process->Spawn(change_until_finished(shard));
+  world_.RunFor(100ms);
+  for (int count = 0; count < kReaderCount; ++count) second_.process->Spawn(read_repeatedly());
+  EXPECT_TRUE(world_.RunUntil([&] { return finished_count == kReaderCount; }, 120s));
+  world_.RunFor(2s);
+  EXPECT_LE(message_count / 2, GetParam() ? kReaderCount * kReadCount / 4 : 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Removals, BusyDirectoryTest, testing::Bool());
+
 TEST_F(SplitDirectoryTest, SplitWhoseLeaderFailsBeforeTheDecisionIsRepeated) {
   sim::Process& leader = GetLeader(kOwnShard);
   bool has_prepared = false;
