@@ -23,7 +23,7 @@ class OwnRemovals {
     file.end_time = std::max(file.end_time, end_time);
     ended_.emplace_back(fid, end_time);
     --file.running_count;
-    while (HasExpired(ended_.front().second)) {
+    while (!ended_.empty() && HasExpired(ended_.front().second)) {
       const auto oldest = files_.find(ended_.front().first);
       if (oldest != files_.end() && oldest->second.running_count == 0 && HasExpired(oldest->second.end_time))
         files_.erase(oldest);
