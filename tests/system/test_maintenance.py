@@ -6,6 +6,7 @@ import time
 import pytest
 
 from support.archive_nodes import run_node_command
+from support.backends import attach_backend
 from support.campaign import run_checked_load
 from support.files import KIB, MIB, assert_same_bytes, assert_tree_content, create_tree, write_file
 from support.marks import requires_root
@@ -126,6 +127,31 @@ def test_degraded_release_needs_the_switch_and_the_reachable_copy(cluster):
     assert not cluster.get_state(lost)["released"]
     cluster.start(down_node)
     cluster.assert_fsck_passes()
+
+
+def test_degraded_release_needs_the_copy_in_the_reachable_back_end(stopped_cluster):
+    def release(name):
+        return cluster.run_firn("hsm", "release", cluster.mounts[0] / name, check=False).returncode
+
+    cluster = stopped_cluster
+    with attach_backend(cluster, "command") as backend:
+        cluster.start_all()
+        contents = {name: write_file(cluster.mounts[0] / name, 100 * KIB) for name in ("intact", "lost")}
+        cluster.run_firn("hsm", "archive", "-r", "--wait", cluster.mounts[0])
+        cluster.wait_until_stored()
+        cluster.restart_all()  # A spool that still had the volume, or had recalled it, would upload it again.
+        down_node, live_node = cluster.list_processes("archive")
+        cluster.kill(down_node)
+        run_maintenance(cluster, "set", "--degraded-release", "on")
+        wait_until(lambda: release("intact") == 0, "a release")
+
+        for name in backend.list_objects(live_node.name):
+            if name.endswith(".volume"):
+                backend.remove_object(live_node.name, name)
+        assert release("lost") != 0
+        assert not cluster.get_state(cluster.mounts[0] / "lost")["released"]
+        cluster.start(down_node)
+        assert {name: (cluster.mounts[1] / name).read_bytes() for name in contents} == contents
 
 
 @pytest.mark.timeout(240)
