@@ -6,6 +6,7 @@ import ctypes
 import itertools
 import os
 import re
+import resource
 import struct
 import time
 from pathlib import Path
@@ -265,3 +266,10 @@ def search_around_mode_changes(directory, other_top_directory):
 def test_cached_names_do_not_bypass_the_search_permission(cluster):
     create_tree(cluster.mounts[0])
     User(0, OWNER.gid).call(search_around_mode_changes, cluster.mounts[1] / PATH, cluster.mounts[0] / "a")
+
+
+def test_mount_need_not_grow_its_descriptor_table_for_new_callers(cluster):
+    """Each doubling blocks the loop for tens of milliseconds. The mount keeps two files for each of 1,024 threads."""
+    status = Path(f"/proc/{cluster.list_processes('mount')[0].pid}/status").read_text()
+    hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    assert int(re.search(r"FDSize:\s+(\d+)", status)[1]) >= min(hard_limit, 4096)
