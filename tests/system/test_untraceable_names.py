@@ -148,11 +148,12 @@ def test_slow_mount_renames_over_an_empty_directory_that_keeps_being_replaced(st
     for name in ("source/child", "target"):
         (slow_mount / name).mkdir(parents=True)
     with partition.slow_down_link(cluster, cluster.get_process("mount-0"), delay=0.1):
+        deadline = time.monotonic() + 30
         rename = start_call(os.rename, slow_mount / "source", slow_mount / "target")
-        while not rename.done():
+        while not rename.done() and time.monotonic() < deadline:
             (other_mount / "new").mkdir(exist_ok=True)
             assert get_errno(os.rename, other_mount / "new", other_mount / "target") in (0, errno.ENOTEMPTY)
-        rename.result(30)
+        rename.result(0)
     assert os.listdir(other_mount / "target") == ["child"]
 
 
