@@ -231,5 +231,124 @@ TEST(OpenRaceTest, DescriptorShowsTheModeThatWasSetDuringItsOpen) {
   }
 }
 
+// Expected failures, which README.md lists. Both mounts have a file of kInitialSize open for writing.
+class SizeRaceTest : public testing::Test {
+ protected:
+  static constexpr uint64_t kBlockSize = 1024;
+  static constexpr uint64_t kInitialSize = 4 * kBlockSize;
+
+  void SetUp() override {
+    world_.RunFor(kRecoveryTime);
+    ASSERT_EQ(other_.Create(path_, S_IFREG), 0);
+    ASSERT_EQ(world_.Run(other_.model.Open(other_.thread, path_, O_WRONLY, other_file_)), 0);
+    ASSERT_EQ(world_.Run(writer_.model.Open(writer_.thread, path_, O_WRONLY, written_file_)), 0);
+    ASSERT_EQ(world_.Run(WriteBlock(writer_, written_file_, /*end=*/kBlockSize)), 0);
+    ASSERT_EQ(world_.Run(WriteBlock(other_, other_file_, /*end=*/kInitialSize)), 0);
+    ASSERT_EQ(world_.Run(other_.model.Sync(other_.thread, other_file_)), 0);
+  }
+
+  void TearDown() override {
+    world_.GetFabric().SetDelayFunction(nullptr);
+    world_.Run(writer_.model.Close(writer_.thread, written_file_));
+    world_.Run(other_.model.Close(other_.thread, other_file_));
+  }
+
+  static Task<int> WriteBlock(Thread& writer, const KernelModel::File& file, uint64_t end) {
+    return writer.model.Write(writer.thread, file, end - kBlockSize, std::string(kBlockSize, 'x'));
+  }
+
+  World& world_ = Cluster::Get().world;
+  SimulatedMount& mount_ = Cluster::Get().GetMount(/*cache_file_names=*/false);
+  Thread reader_{mount_};
+  Thread writer_{mount_};
+  Thread other_{Cluster::Get().GetOtherMount()};
+  const std::string path_ = std::to_string(++Cluster::Get().name_count);
+  KernelModel::File written_file_;
+  KernelModel::File other_file_;
+};
+
+// The correct sizes are kInitialSize and kFinalSize.
+TEST_F(SizeRaceTest, StatDuringTwoWritesGivesTheEndOfTheShorterOne) {
+  constexpr uint64_t kFinalSize = 12 * kBlockSize;
+  constexpr uint64_t kShorterEnd = 7 * kBlockSize;
+  bool is_read_answered = false;
+  world_.GetFabric().SetDelayFunction([&](const Message& message) -> Duration {
+    if (&message.target != &mount_.GetProcess()) return 0s;
+    if (message.method == methods::kMutate.id) return kShortDelay;
+    pb::GetInodeRequest request;
+    const bool reads_size = message.method == methods::kGetInode.id &&
+                            request.ParseFromString(std::string(message.request_payload)) &&
+                            !request.needs_only_permissions();
+    is_read_answered |= reads_size;
+    return reads_size ? kShortDelay : 0s;
+  });
+  const auto result = world_.Start(reader_.model.StatFile(reader_.thread, written_file_, reader_.status));
+  ASSERT_TRUE(world_.RunUntil([&] { return is_read_answered; }, 1s));
+  EXPECT_EQ(world_.Run(WriteBlock(other_, other_file_, kFinalSize)), 0);
+  EXPECT_EQ(world_.Run(WriteBlock(writer_, written_file_, kShorterEnd)), 0);
+  ASSERT_TRUE(world_.RunUntil([&] { return *result == 0; }, kLongDelay));
+  EXPECT_EQ(reader_.status.size, kShorterEnd);
+}
+
+class SendfileRaceTest : public SizeRaceTest {
+ protected:
+  void SetUp() override {
+    SizeRaceTest::SetUp();
+    ASSERT_EQ(world_.Run(reader_.model.Open(reader_.thread, path_, O_RDONLY, read_file_)), 0);
+    ASSERT_EQ(SendBlock(/*end=*/kInitialSize).size(), kBlockSize);
+  }
+
+  void TearDown() override {
+    world_.Run(reader_.model.Close(reader_.thread, read_file_));
+    SizeRaceTest::TearDown();
+  }
+
+  // Reads as sendfile(2) does.
+  std::string SendBlock(uint64_t end) {
+    std::string data;
+    EXPECT_EQ(world_.Run(reader_.model.Read(reader_.thread, read_file_, end - kBlockSize, kBlockSize,
+                                            /*uses_attributes=*/false, data)),
+              0);
+    return data;
+  }
+
+  KernelModel::File read_file_;
+};
+
+// The correct result is the block.
+TEST_F(SendfileRaceTest, MissesAWriteDuringAStarvedTruncation) {
+  constexpr uint64_t kTruncatedSize = 10 * kBlockSize;
+  constexpr uint64_t kWrittenEnd = 9 * kBlockSize;
+  bool is_committed = false;
+  world_.GetFabric().SetDelayFunction([&](const Message& message) {
+    is_committed |= &message.target == &mount_.GetProcess() && message.method == methods::kMutate.id;
+    return Duration::zero();
+  });
+  writer_.thread.draw_delay = [&]() -> Duration { return is_committed ? 1s : 0s; };
+  const auto result = world_.Start(writer_.model.Truncate(writer_.thread, written_file_, kTruncatedSize));
+  ASSERT_TRUE(world_.RunUntil([&] { return is_committed; }, 1s));
+  world_.RunFor(kShortDelay);
+  writer_.thread.draw_delay = nullptr;
+  EXPECT_EQ(world_.Run(WriteBlock(other_, other_file_, kWrittenEnd)), 0);
+  EXPECT_EQ(SendBlock(kWrittenEnd), "");
+  ASSERT_TRUE(world_.RunUntil([&] { return *result == 0; }, kLongDelay));
+  EXPECT_EQ(SendBlock(kWrittenEnd).size(), kBlockSize);
+}
+
+// The correct result is the block. The first writes make the shard classify the mount as slow.
+TEST_F(SendfileRaceTest, MissesAWriteOnASlowMount) {
+  constexpr Duration kMessageDelay = 300ms;
+  world_.GetFabric().SetDelayFunction(
+      [&](const Message& message) -> Duration { return &message.target == &mount_.GetProcess() ? kMessageDelay : 0s; });
+  uint64_t end = kInitialSize;
+  for (int index = 0; index < 20; ++index) {
+    world_.RunFor(2 * kMessageDelay);
+    EXPECT_EQ(world_.Run(WriteBlock(other_, other_file_, end += kBlockSize)), 0);
+  }
+  EXPECT_EQ(SendBlock(end), "");
+  world_.RunFor(kLongDelay);
+  EXPECT_EQ(SendBlock(end).size(), kBlockSize);
+}
+
 }  // namespace
 }  // namespace firn::sim
