@@ -43,7 +43,7 @@ Seconds until the client hosts had finished, and the percentages of the cores' t
 | Verify 340,000 files | 2.8 | 42.2 | 62.9 | 151 | 47 / 8 / 2 / 12 / 32 | 31 / 11 / 2 / 15 / 41 | Lookups | 46% steal |
 | All create 4 files in one directory | 0.6 | 5.6 | 5.9 | 6.1 | 44 / 6 / 0 / 11 / 40 | 18 / 7 / 0 / 10 / 64 | 74,000 packets/s at one leader | 20% steal |
 | All import an uncompiled package, **414 fail** | 3.8 | 89.4 | 90.1 | 105 | 36 / 5 / 20 / 12 / 26 | 17 / 7 / 0 / 16 / 60 | One leader: 866 requests of each mount | 32% steal |
-| All append 4 lines to one file, **801 fail** | 0.4 | 18.6 | 18.7 | 18.9 | 19 / 4 / 0 / 18 / 58 | 15 / 6 / 0 / 16 / 63 | One shard's thread, 91% busy | Timeouts |
+| All append 4 lines to one file, **about 800 fail** | 0.4 | 18.6 | 18.7 | 18.9 | 19 / 4 / 0 / 18 / 58 | 15 / 6 / 0 / 16 / 63 | One shard's thread, 91% busy | Timeouts |
 | All write 4 blocks of 64 KiB to one file, **half fail** | 0.4 | 21.9 | 22.0 | 22.1 | 17 / 4 / 0 / 7 / 71 | 16 / 6 / 0 / 6 / 73 | The same, 90% | Timeouts |
 | The same with 47,008 bytes, **a third fail** | 0.4 | 51.4 | 51.4 | 51.4 | 15 / 4 / 40 / 10 / 30 | 14 / 6 / 0 / 7 / 73 | The same, 93% | Timeouts |
 
@@ -74,6 +74,90 @@ In that failover the slowest call took 2.4 to 3.3 s on 23 hosts. The 15 s were o
 2. **Polling fills the clients.** A mount uses 12.6 ms of CPU time for each operation, because it polls for 1 ms after each reply. A metadata node uses 0.6 cores for 600 idle polls a second.
 3. **A shared file is quadratic.** Each commit visits every handle of the file several times, and revokes pages of every writer.
 4. **A shard returns to a slow host.** The root's shard went back to its preferred leader, which had 58% steal, five times in ten minutes. Two of those stalled all mounts for 6 s.
+   The interval between the attempts already doubles, so nothing was changed.
 5. **Placement is uneven.** One shard got 22% of the directories, and one 0.4%.
 
 The wrong guess was that the root's shard or the polls would be the limit. No shard's thread was over 70% busy under load, polling included.
+
+## Second run: the new request path
+
+Population at 4764e037, the start, the load and the burst of creates at ce8a885b, and the other bursts at 1380ec6d. Other machines of the same kind, of which the five with the most steal time were
+replaced. Volumes have 256 MiB, so that all drives get work. **The median call is 2.5 times as fast, but no rate is held:** each step had one to three client hosts
+without idle time, and those set the p99. It served at most 8,100 a second, still 4% of the limit.
+
+**The final verification did not run, because one mount had crashed.** No answer during the load was wrong. A repetition with the fix was given up, because one host with 62% steal needed
+220 s for the files that the others wrote in 15 to 32 s.
+
+| Phase | Limit | 50% | 90% | Last | Client hosts | Metadata hosts | Waiting for | The last one |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Start of 3,000 mounts | 1.3 | 2.8 | 3.7 | 5.4 | 57 / 5 / 0 / 6 / 33 | 18 / 8 / 1 / 18 / 56 | The clients' cores | A slow host |
+| Write 100,000 files, 4 GiB | 1.5 | 22.9 | 47.7 | 81.2 | 38 / 8 / 0 / 11 / 42 | 21 / 11 / 1 / 23 / 45 | 7 lookups of 23 ms for each file | 41% steal |
+| Archive and release them | | | | 40.1 | 8 / 4 / 0 / 10 / 78 | 10 / 5 / 0 / 12 / 73 | Archive nodes and movers | One host runs it |
+| Create 240,000 files | 2.4 | 24.4 | 33.2 | 105 | 54 / 8 / 0 / 7 / 31 | 25 / 12 / 2 / 20 / 42 | 4.5 lookups of 23 ms for each file | A slow host: twice the CPU time for each call |
+| Load, 3,000/s for 30 s | 30 | 30.2 | 30.4 | 42.7 | 34 / 6 / 0 / 12 / 49 | 21 / 10 / 1 / 19 / 49 | 4.2 lookups, partly in parallel | 54% steal |
+| Load, 16,000/s for 30 s | 30 | 34.8 | 37.2 | 41.5 | 62 / 10 / 0 / 7 / 21 | 27 / 13 / 1 / 16 / 43 | The clients' cores, and 63,000 packets/s at one leader | That slow host |
+| Restore of 100,000 files | 185 | | | 236 | | | Drives: 117 mounts for 20 volumes | |
+| All create 4 files in one directory | 0.6 | 4.0 | 4.9 | 13.4 | 50 / 8 / 0 / 10 / 32 | 20 / 10 / 1 / 19 / 50 | One leader, until the split. The crashed mount failed | That slow host |
+| All import an uncompiled package | 3.8 | 42.5 | 56.2 | 68.5 | 50 / 6 / 7 / 10 / 27 | 12 / 7 / 0 / 20 / 60 | 75,000 packets/s at one leader | 47% steal |
+| All write 4 blocks of 64 KiB to one file | 0.4 | 7.4 | 7.6 | 8.1 | 34 / 7 / 0 / 15 / 45 | 10 / 6 / 0 / 10 / 73 | Acknowledgements of revocations | 44% steal |
+| All append 4 lines to one file, **about 550 fail** | 0.4 | 17.3 | 34.6 | 43.4 | 32 / 4 / 0 / 9 / 56 | 9 / 6 / 0 / 13 / 72 | Other writers; the shard's thread is 34% busy | 30% steal |
+| All write 4 blocks of 47,008 bytes, **nearly all fail** | 0.4 | 28.4 | 35.4 | 41.2 | 58 / 3 / 9 / 8 / 21 | 9 / 6 / 0 / 14 / 71 | The same; 43% | 37% steal |
+
+| Latency in ms, p50 / p99 | Served/s | stat | create | rename | unlink | The median host's p99 | Slowest call |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 3,000/s | 2,949 | 18 / 2,446 | 33 / 2,305 | 45 / 4,013 | 33 / 2,495 | 184 | 23,701 |
+| 6,000/s | 5,644 | 21 / 10,801 | 41 / 11,926 | 58 / 17,373 | 41 / 11,926 | 384 | 36,024 |
+| 10,000/s | 8,108 | 109 / 17,373 | 198 / 17,721 | 294 / 21,602 | 202 / 18,075 | 1,438 | 34,383 |
+| 16,000/s | 8,144 | 5,509 / 22,924 | 5,619 / 23,382 | 6,082 / 25,816 | 5,619 / 23,382 | | 40,943 |
+| 4,800/s; the root's leader and a mover lose power | 4,404 | 18 / 10,590 | 34 / 11,926 | 49 / 18,075 | 34 / 11,017 | | 33,508 |
+
+660 calls failed in the five steps. In the failover, 21 hosts had no failed call and none over 2.9 s. One took 7.9 s, and two that had no idle time before the fault either had `EAGAIN`.
+
+| For each operation near 3,000/s | First run | Second |
+| --- | --- | --- |
+| FUSE requests | 18.4 | 14.9 |
+| `Lookup` and `GetInode`; polls | 10.9; 3.0 | 4.2; 4.4 |
+| Packets of the client hosts | 41.5 | 29.5 |
+| CPU ms: mounts; metadata nodes | 12.6; 5.1 | 11.2; 3.1 |
+
+The second run's figures include 12 s in which most hosts were idle.
+
+### Changes that these runs caused
+
+| Change | Gain by itself, across different machines |
+| --- | --- |
+| [A commit skips the plain writers of its file](thousands-of-writers.md) | Aligned writes: from 22 s with half failing to 8 s without an error. Unaligned ones fail more often than before, on slower hosts; why is not known |
+| A start asks one metadata node for the feature level | 10.7 `GetClusterMap` requests for each mount became 2.3. The start took 5.4 s instead of 12.3, but the root's leader was also on a faster host |
+| `OwnRemovals::End` checks for an empty queue | The crash. It needed a preemption of 80 ms between two readings of the clock |
+
+### What stands in the way
+
+1. **The clients' CPU time,** 6.6 ms for each operation at saturation. In one profile over half of a mount's time went into scans of `/proc` for working directories and mount namespaces,
+   once a second over 370 processes. 125 mounts on one host multiply that, and a lab has one. So this test understates the servers, whose threads were at most 67% busy.
+   The next run should use more client hosts, or remove the scans.
+2. **Packets:** 30 for each operation against 2. Idle polls alone are 7,200 requests a second. The busiest leader is near 80,000 packets a second at about 10,000 operations.
+3. **Writes that the kernel splits at a page boundary,** with thousands of writers. A split append reserves the whole file, and an extending write waits for every other writer's kernel to take the new
+   size, which needs the lock that this writer's own call holds. That is from reading the code. Direct I/O for files with many writers would avoid both; it is not built.
+4. **Placement:** five of twelve shards had under 1% of the files each.
+5. One population failed with `EAGAIN`, "shard 2 is out of reach", on a host with 45% steal, although no earlier call had failed there. Probably a request without a caller had opened the `FailFastWindow`.
+
+The generator costs 43 to 48 us for each operation on tmpfs, on a loaded machine. 72% of that is in the kernel, and a third is the one timer of each arrival. Its own code has 8%, so it was left alone.
+
+## Library clients, with split directories
+
+ce8a885b with both triggers on, 3,000 clients on the 24 client hosts, 1 million imported files, steps of 5 s. No call failed, and no answer was wrong. The restore of 200,000 small files ended within the first three steps.
+
+| Offered a second: served, p50 / p99 in ms | 12 nodes and shards | 24 |
+| --- | --- | --- |
+| Zipf, 30,000 | 30,000; 136 / 1,491 | 30,100; 13 / 612 |
+| Zipf, 60,000 | 42,500; 109 / 3,041 | 60,100; 13 / 873 |
+| Zipf, 110,000 | 61,200; 198 / 1,747 | 109,900; 34 / 588 |
+| Zipf, 200,000 | **67,800**; 251 / 1,551 | **110,700**; 37 / 1,582 |
+| One directory, 45,000 | 45,000; 37 / 1,153 | 45,000; 14 / 428 |
+| One directory, 60,000 | **59,100**; 84 / 1,891 | 60,000; 18 / 612 |
+| One directory, 90,000 | 53,500; 159 / 2,648 | 89,900; 33 / 746 |
+| One directory, 200,000 | 49,300; 114 / 2,982 | **116,300**; 91 / 2,446 |
+
+Twice the nodes serve 1.6 times as much in Zipf directories and 2.0 times in one. The target of 200,000 is missed, and no step kept its p99 under 250 ms, as 0.2.0 did at 50,000 on other machines with 8 cores.
+Hosts with 25 to 60% steal led several shards in every step, and a split directory waits for the slowest of them. At saturation the clients' hosts had 6.2 to 7.4 packets for each operation, and the busiest
+node 58,000 to 67,000 a second. Slow commits add load: `Resolve` requests rose to 44,000 a second in the overloaded directory.

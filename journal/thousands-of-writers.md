@@ -14,3 +14,4 @@ A truncation is never merged, because the mount must see the low size. Nor is a 
 earlier revocation's sequence.
 
 **What remains.** A commit still visits each handle that is open for reading, in one pass, and an `open` for writing visits all handles once.
+With 3,000 mounts the aligned writes now pass. Appends and unaligned writes still time out, although the shard's thread is under half busy.
