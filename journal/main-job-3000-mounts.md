@@ -82,7 +82,7 @@ The wrong guess was that the root's shard or the polls would be the limit. No sh
 ## Second run: the new request path
 
 Population at 4764e037, the start, the load and the burst of creates at ce8a885b, and the other bursts at 1380ec6d. Other machines of the same kind, of which the five with the most steal time were
-replaced. Volumes have 256 MiB, so that all drives get work. **The median call is 2.5 times as fast, but no rate is held:** each step had one to three client hosts
+replaced. Volumes have 256 MiB, so that all drives get work. **The median call is 2.5 times as fast, but no rate is held:** each step had client hosts
 without idle time, and those set the p99. It served at most 8,100 a second, still 4% of the limit.
 
 **The final verification did not run, because one mount had crashed.** No answer during the load was wrong. A repetition with the fix was given up, because one host with 62% steal needed
