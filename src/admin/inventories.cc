@@ -156,7 +156,8 @@ class ObjectInventory : public Inventory {
         context_.AddError(fmt::format("cannot look up imported objects: {}", response.status().message()));
       FIRN_CO_RETURN_IF_ERROR(response);
       for (int index = 0; auto* copy : batch) {
-        copy->set_is_bad(index >= response->sizes_size() || response->sizes(index++).size() != copy->size());
+        copy->set_is_bad(index >= response->sizes_size() || response->sizes(index).size() != copy->size());
+        ++index;
         if (!copy->is_bad()) nodes_with_site_objects_.insert(node);
       }
     }
