@@ -214,3 +214,12 @@ The notification's result arrives after the lock has passed on, so a loop of app
 | `thread_status.cc` | io_uring issues a linked request while `syscall` still shows the preceding `write` |
 | `fault_suspender.cc` | A read-ahead of one page and a fill for which the thread waits send the same request, and any fault shows as no call |
 | `renamed_names.cc` | It tells the lookups of one `rename` apart |
+
+## A probe can overtake the queue of renames
+
+One of 800 queued renames took over 30 s in a whole test run. Timing every call of that test showed two outcomes, in older builds too: all calls ended by 13 s, or
+about 300 survived the drain and ended at 24 s. The rename lock is a mutex, not first-in first-out. While the holders fail at once it changes hands so often that the next
+probe takes it ahead of a waiter that is being woken. That fast probe ended the drain and reset the queue's age, and an outage in the second round then passed 30 s.
+
+A fast probe of a draining rename lock now counts only once no request begins during two more, for at most 0.5 s. Runs with a second round: 7 of 25 before, 0 of 32 after.
+Extending the drain by a fixed time was the alternative, but it would fail the calls that follow the queue. The locks of directories can be overtaken too; I saw no such run there.

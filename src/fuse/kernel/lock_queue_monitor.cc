@@ -77,6 +77,7 @@ bool LockQueueMonitor::BeginRequest(Holder& holder, Duration pause) {
   for (const Fid lock : holder.locks) {
     Queue* queue = FindQueue(lock);
     if (queue == nullptr) continue;
+    ++queue->request_count;
     // A thread that has just got a reply is no evidence of a queue: it may be the only caller.
     queue->is_draining |=
         pause >= kLongWait && queue->used_budget >= kOverdueBudget && GetNow() - queue->wait_start >= kMaxWait;
@@ -128,11 +129,24 @@ void LockQueueMonitor::ExhaustBudget(Fid lock) {
   if (Queue* queue = FindQueue(lock)) queue->used_budget = kOverdueBudget;
 }
 
+// The rename lock is a mutex, which a running thread can take before the waiter that is being woken. That is likely
+// while the holders fail at once, so a fast probe then ends the drain only once no request begins during two more.
+Task<bool> LockQueueMonitor::ProbeQueue(Fid lock, const Queue& queue) {
+  const TimePoint deadline = GetNow() + kProbeInterval / 2;
+  if (!co_await probe_(lock)) co_return false;
+  while (lock == kRenameLock && queue.is_draining && GetNow() < deadline) {
+    const uint64_t request_count = queue.request_count;
+    if (!co_await probe_(lock) || !co_await probe_(lock)) co_return false;
+    if (queue.request_count == request_count) break;
+  }
+  co_return true;
+}
+
 Task<> LockQueueMonitor::WatchQueue(Fid lock, Queue& queue) {
   co_await SleepUntil(std::max(queue.wait_start + kProbeInterval, GetNow() + 2 * kSampleInterval));
   for (Duration probe_wait{}; probe_wait >= kProbeInterval || GetNow() - queue.hold_time <= kMaxHoldGap;) {
     const TimePoint start_time = queue.probe_start = queue.next_wait_start = GetNow();
-    const bool has_passed = co_await probe_(lock);
+    const bool has_passed = co_await ProbeQueue(lock, queue);
     probe_wait = GetNow() - start_time;
     queue.probe_start = kNoDeadline;
     if (has_passed) {

@@ -90,10 +90,12 @@ class LockQueueMonitor {
     TimePoint hold_time;  // When a slow holder was last seen.
     Duration used_budget{};
     bool is_draining = false;
+    uint64_t request_count = 0;
   };
 
   Queue* FindQueue(Fid lock);
   Queue& GetOrCreateQueue(Fid lock, TimePoint start_time);
+  Task<bool> ProbeQueue(Fid lock, const Queue& queue);
   Task<> WatchQueue(Fid lock, Queue& queue);
   Task<> SampleHolders();
   // A rename holds the rename lock without a request while it waits for any of the other locks.

@@ -51,6 +51,7 @@ class LockQueueMonitorTest : public testing::Test {
 
   Task<bool> ProbeLock(Fid lock) {
     ++probe_count_;
+    if (lock == kRenameLock && rejected_count_ > 0 && std::exchange(overtakes_draining_queue_, false)) co_return true;
     std::ignore = co_await locks_[lock].Acquire();
     co_return true;
   }
@@ -59,6 +60,7 @@ class LockQueueMonitorTest : public testing::Test {
   std::map<Fid, sim::SimLock> locks_;
   int system_call_ = SYS_unlinkat;
   int probe_count_ = 0;
+  bool overtakes_draining_queue_ = false;  // One probe does.
   int inspection_count_ = 0;
   LockQueueMonitor monitor_{[this](Fid lock) { return ProbeLock(lock); },
                             [this](pid_t /*thread*/) {
@@ -151,6 +153,16 @@ TEST_F(LockQueueMonitorTest, LookupsInDifferentDirectoriesQueueOnTheRenameLock) 
   for (Fid index = 0; index < 800; ++index)
     StartThreads(1, {.locks = {kRenameLock, kRootFid + index}, .mode = LockMode::kLookup, .duration = 150ms});
   JoinThreads();
+  EXPECT_LE(max_duration_, 14s);
+}
+
+TEST_F(LockQueueMonitorTest, ProbeThatOvertakesTheWaitersDoesNotEndTheDrain) {
+  overtakes_draining_queue_ = true;
+  StartThreads(100, {.locks = {kRenameLock}});
+  world_.RunFor(2s);
+  StartThreads(100, {.locks = {kRenameLock}});
+  JoinThreads();
+  EXPECT_FALSE(overtakes_draining_queue_);
   EXPECT_LE(max_duration_, 14s);
 }
 
