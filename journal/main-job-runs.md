@@ -260,7 +260,7 @@ read 1M x4 512 MiB/s|2306 2090 1939|732 1103 1724
 ## Fifth measurement: the standard dataset on a disturbed host
 
 2027-01-08, commit `1c65932` (`firn`) against `872ef2c` (`old`), `307c98b` (`baseline`), `0176881` (`cost-before`) and default MooseFS,
-all with the `campaign` of `1c65932`. The commands are in `docs/performance.md`. These are all the runs, in order; the third round of
+all with the `campaign` of `1c65932`. The commands are in `docs/performance.md` of commit `11d5863`. These are all the runs, in order; the third round of
 `baseline` did not fit in the time. Each exited with 0 and had no wrong, stale or failed call. A line without `held` held nothing.
 
 - `sN` is the step's steal time in CPU seconds, of 960 in a step of 30 s. `t` is the run's seconds.
@@ -356,4 +356,92 @@ baseline |s86 1.1 6.44 0.409 3.9 2.59 15.5 0.984 11.2 |s2 160 3853 2684 2417 998
 firn |s0 0.501 3.41 0.277 1.33 0.417 3.33 0.246 1.4 |s0 419 5016 10441 5769 1917 705 1176 398 13556 67516 30117 1729 691 1278 |s0 42.6 182 51.3 13.1 81.2 552 54.4 15.4 |s0 507 981 388 1333 540 2393 t=58
 moosefs |s1 0.749 5.38 0.363 1.64 1.12 9.95 0.394 3.58 |s0 340 3426 15468 6160 931 340 2295 326 3924 58522 12647 994 357 2838 |s0 40.8 333 19.4 10.5 41 485 23.6 10.5 |s0 357 627 294 1524 318 1403 t=81
 firn |s0 0.598 3.73 0.333 1.38 0.436 3.36 0.242 1.46 |s0 335 4256 10697 6116 1913 606 1010 349 15087 70437 31505 1661 682 1386 |s0 48.8 182 48.8 10 61.8 552 54.4 16.6 |s0 456 892 395 1524 472 2349 t=60
+```
+
+## The cost of 0.3.0
+
+Commit 3a323a2 against 0.2.0, in three alternating runs each on a virtual machine with 32 AMD EPYC cores. The main job is
+`bench/campaign --no-restore --rate 8000 --duration 15s --files 2000 --bytes 33554432`. The other rows are from `bench/time_calls.py`: one
+thread, for 3 s or 1 GiB; writes include a final `fsync`. A shared file is also open for writing on the other mount.
+
+**0.3.0 misses the main job's p99 of 10 ms at this rate, and 0.2.0 holds it.** The host had other tenants: the virtual CPUs waited
+for 0.2 to 10 s in total in a run of 0.2.0, and for 6 to 32 s in one of 0.3.0.
+
+| Work | 0.2.0 | 0.3.0 |
+| --- | --- | --- |
+| Main job without a restore at 8,000/s, p50 in ms | 0.54, 0.57, 0.73 | 2.56, 2.68, 3.34 |
+| The same, p99 in ms | 2.52, 2.92, 4.60 | 58.4, 142, 166 |
+| Create and close, calls/s | 1,488, 1,565, 1,875 | 858, 890, 959 |
+| `stat` of one path, calls/s | 18,921, 20,754, 21,256 | 17,716, 17,931, 19,153 |
+| Writes of 1 MiB, MiB/s | 486, 503, 534 | 485, 495, 540 |
+| Reads of 1 MiB on the other mount, MiB/s | 1,252, 1,261, 1,450 | 1,198, 1,268, 1,275 |
+| Writes of 4 KiB, calls/s | 24,394, 28,026, 28,232 | 22,211, 23,444, 24,739 |
+| Appends of 1,000 bytes, calls/s | 28,394, 30,952, 31,218 | 12,996, 15,761, 16,311 |
+| Writes of 4 KiB to a shared file, calls/s | 12,041, 12,066, 12,549 | 473, 538, 547 |
+| Writes of 1 MiB to a shared file, MiB/s | 466, 499, 553 | 67, 79, 84 |
+
+## Sixth measurement: 0.4.0 against 0.3.0
+
+2027-01-10, `f4b30d3` (0.4.0) against `11d5863` (0.3.0), each with its own `campaign`, on 32 AMD EPYC cores with Linux 6.18.44. The commands are in
+`docs/performance.md`; `11d5863` had `--initial-rate 4000`. These are all the runs, in order. The dataset is smaller than the standard one, and the search
+shorter, to fit six runs into 25 minutes.
+
+- The median held rate rose from 6,195 to 7,568/s, which is 0.26 times MooseFS's 29,000/s against a goal of 2. The ranges overlap.
+- The run that held only 4,500/s waited 74 s for the host's CPUs, the others 1.8 to 7.5 s. Its search failed at 6,364 and 5,351/s, so it never tried to hold more.
+- The two searches visit different rates, which is a weakness of the method. 0.3.0 passed 4 s at 8,000/s twice and failed both holds; 0.4.0 was never offered
+  8,000/s, and missed 9,000/s with a p99 of 15.3 and 12.7 ms in its quiet runs. Its limit is probably between 7,568 and 9,000/s.
+- The limit is latency, not the total CPU time: 47 to 48% of the machine is idle at 7,568/s.
+- 0.2.0 was not run again. Its p99 of 2.5 to 4.6 ms at 8,000/s in the previous section had no restore and another dataset; nothing here shows that 0.4.0 has regained it.
+- The restore took 133 to 184 s against 131 to 161 s, with limits of 115 to 117 s. The cause of the 184 s was not examined.
+
+Further runs on the same kind of machine on the same day, one each:
+
+| System | Held, operations/s | Wait for CPUs, s |
+| --- | --- | --- |
+| MooseFS, 4 mounts, a search and holds of 30 s | 26,966 | 2.7 |
+| MooseFS, 32 mounts, the same | 29,344 | 6.0 |
+| The first version, `307c98b`, with a restore of 8,000 files and 1 GiB | 5,657 (p50 1.44 ms, p99 7.36 ms) | 3.1 |
+
+In Firn's lines the first four steps took 4 s and the later ones 30 s. The indented lines are the costs for each operation in the last step; the list of RPCs is truncated.
+The times of a run of `f4b30d3` include its MooseFS run. `cpu_wait_s` is the total time that the virtual CPUs waited for the host's.
+
+```text
+11d5863 run 1: wall_s=156.881 host_cpu_s=2034.89 cpu_wait_s=7.52
+firn held=5920 wrong=0 failed=0 stale=0 slowest=733 4000=1.22/6.59/24.2 8000=1.92/11.3/96.3 5657=1.29/5.38/12.7 6727=1.56/6.37/16.2 6727=1.68/17.6/733 5920=1.54/7.06/55.0 restore=144.0/114.9 files=7798/202/0 stat=1.04/4.31/8.88/34.9 create=2.61/7.69/16.9/35.3 rename=3.66/10.6/24.8/55.0 unlink=2.42/7.09/18.3/37.9 all=1.54/7.06/15.7/55.0 start_delay=0.06/0.20/0.86/7.72 exit=0
+
+f4b30d3 run 1: wall_s=245.621 host_cpu_s=1694.5 cpu_wait_s=74.04
+firn held=4500 wrong=0 failed=0 stale=0 slowest=1735 9000=12.0/1065/1736 4500=1.46/8.10/23.9 6364=2.67/18.3/77.6 5351=1.90/11.6/81.9 4500=1.13/5.81/23.2 restore=152.8/114.5 files=7853/147/0 stat=0.74/3.50/6.26/23.2 create=1.89/6.27/9.49/19.0 rename=2.51/8.19/13.5/22.9 unlink=1.80/5.92/8.52/16.5 all=1.13/5.81/9.42/23.2 start_delay=0.05/0.51/1.92/6.21 exit=0
+ FUSE requests 7.27: GETATTR 2.19 GETXATTR 2.06 LOOKUP 1.88 FORGET 0.39 FLUSH 0.16 RELEASE 0.14 CREATE 0.14 RENAME 0.14 UNLINK 0.12 BATCH_FORGET 0.05
+ RPCs 2.34: Lookup 1.14 Mutate 0.40 GetInode 0.20 FollowHistory 0.18 Poll 0.09 Prepare 0.08 FinishIntent 0.08 ExchangeUsage 0.03 GetClusterMap 0.03
+ us in the server for each RPC: FinishIntent 616 FollowHistory 49309 GetInode 22 Lookup 25 Mutate 785 Poll 75535 Prepare 756
+ CPU us 2674: meta 1381 mount 1027 caller 164 data 60 archive 27 mover 15
+ context switches 18.5: caller 7.7 mount 5.1 meta 4.5 data 0.9 archive 0.2 mover 0.1
+ machine us 7092: idle 4341 busy 2704 steal 47
+moosefs held=29000 wrong=0 failed=0 stale=0 slowest=118 26000=0.74/3.40/23.1 29000=0.86/8.10/118 exit=0
+
+11d5863 run 2: wall_s=173.257 host_cpu_s=2204.97 cpu_wait_s=5.51
+firn held=7040 wrong=0 failed=0 stale=0 slowest=3343 4000=1.18/6.17/19.8 8000=1.85/8.08/19.2 16000d=825/1462/3957 11314=4.85/112/473 8000=2.43/325/2677 7040=1.92/9.56/62.4 restore=160.9/115.7 files=7806/194/0 stat=1.26/5.04/12.5/53.5 create=3.07/10.8/24.9/55.1 rename=4.40/15.8/37.4/62.4 unlink=2.83/10.5/29.9/52.8 all=1.92/9.56/24.4/62.4 start_delay=0.06/0.25/1.55/6.63 exit=0
+
+f4b30d3 run 2: wall_s=226.578 host_cpu_s=1831.27 cpu_wait_s=6.49
+firn held=7568 wrong=0 failed=0 stale=0 slowest=114 9000=1.61/15.3/114 4500=0.92/4.44/12.5 6364=1.36/7.69/76.9 7568=1.53/7.85/66.2 7568=1.55/7.44/75.7 restore=133.4/117.0 files=7851/149/0 stat=1.04/4.86/15.5/73.9 create=2.46/8.07/27.5/75.7 rename=3.40/10.9/33.0/66.7 unlink=2.25/7.58/20.2/56.4 all=1.55/7.44/20.9/75.7 start_delay=0.06/0.43/1.38/6.68 exit=0
+ FUSE requests 6.89: GETATTR 2.22 GETXATTR 1.96 LOOKUP 1.71 FORGET 0.22 FLUSH 0.15 RELEASE 0.14 CREATE 0.14 RENAME 0.14 UNLINK 0.12 BATCH_FORGET 0.08
+ RPCs 2.20: Lookup 1.13 Mutate 0.40 GetInode 0.19 FollowHistory 0.11 Poll 0.10 FinishIntent 0.08 Prepare 0.08 ExchangeUsage 0.02 GetClusterMap 0.02
+ us in the server for each RPC: FinishIntent 554 FollowHistory 47793 GetInode 17 Lookup 19 Mutate 674 Poll 43355 Prepare 649
+ CPU us 2157: meta 1119 mount 786 caller 194 data 35 archive 14 mover 9
+ context switches 14.3: caller 7.7 mount 3.4 meta 2.6 data 0.5 archive 0.1 mover 0.1
+ machine us 4189: busy 2220 idle 1962 steal 7
+moosefs held=29000 wrong=0 failed=0 stale=0 slowest=151 26000=0.77/3.72/31.3 29000=0.81/6.07/151 exit=0
+
+11d5863 run 3: wall_s=143.498 host_cpu_s=2870.2 cpu_wait_s=1.79
+firn held=6195 wrong=0 failed=0 stale=0 slowest=2707 4000=1.27/6.26/13.6 8000=2.04/8.38/20.5 16000=497/1492/2765 11314=3.55/43.6/337 8000=1.87/10.7/185 7040=1.63/37.3/517 6195=1.47/6.76/117 restore=130.7/115.7 files=7787/213/0 stat=0.99/3.83/8.16/103 create=2.49/7.29/36.0/113 rename=3.53/10.2/45.7/117 unlink=2.31/6.78/22.9/97.4 all=1.47/6.76/17.9/117 start_delay=0.05/0.18/0.73/6.18 exit=0
+
+f4b30d3 run 3: wall_s=276.302 host_cpu_s=1881.46 cpu_wait_s=7.1
+firn held=7568 wrong=0 failed=0 stale=0 slowest=59 9000=1.52/12.7/59.3 4500=0.88/5.86/21.6 6364=1.29/5.83/19.6 7568=1.42/6.31/16.5 7568=1.37/5.68/25.5 restore=183.7/116.4 files=7858/142/0 stat=0.93/3.58/6.44/18.6 create=2.18/5.99/9.76/18.6 rename=3.00/7.95/12.0/25.5 unlink=1.99/5.58/8.98/18.6 all=1.37/5.68/9.36/25.5 start_delay=0.05/0.36/1.27/8.01 exit=0
+ FUSE requests 6.90: GETATTR 2.22 GETXATTR 1.96 LOOKUP 1.71 FORGET 0.23 FLUSH 0.15 RELEASE 0.14 CREATE 0.14 RENAME 0.14 UNLINK 0.12 BATCH_FORGET 0.07
+ RPCs 2.19: Lookup 1.14 Mutate 0.40 GetInode 0.19 FollowHistory 0.11 Poll 0.10 FinishIntent 0.07 Prepare 0.07 ExchangeUsage 0.02 GetClusterMap 0.02
+ us in the server for each RPC: FinishIntent 496 FollowHistory 47230 GetInode 15 Lookup 18 Mutate 587 Poll 43728 Prepare 580
+ CPU us 2097: meta 1100 mount 763 caller 183 data 31 archive 12 mover 8
+ context switches 15.2: caller 7.6 mount 3.9 meta 3.0 data 0.4 archive 0.1 mover 0.1
+ machine us 4158: busy 2141 idle 2016 steal 1
+moosefs held=26000 wrong=0 failed=0 stale=0 slowest=169 26000=0.87/4.55/39.1 29000=0.93/11.3/185 exit=0
 ```

@@ -1,7 +1,7 @@
 # Where the system stands
 
 2027-01-10. The README's known issues list each open fault that has a test. Each `bug-*.md` here has one fix. The figures in
-`docs/performance.md` and `docs/scale.md` are from 0.2.0, and `audit.md` has every audit run.
+`docs/performance.md` are from 0.2.0 except for the main job, and `audit.md` has every audit run.
 
 ## Faults without a test
 
