@@ -144,11 +144,43 @@ TEST_F(SplitDirectoryTest, LookupGrantsNoNameThatIsRevokedWhileItReadsThePartiti
 }
 
 // The parameter tells whether the subdirectories are also removed.
-class BusyDirectoryTest : public SplitDirectoryTest, public testing::WithParamInterface<bool> {};
+class BusyDirectoryTest : public SplitDirectoryTest, public testing::WithParamInterface<bool> {
+ protected:
+  static constexpr int kReaderCount = 32;
+  static constexpr int kReadCount = 10;
+
+  // These changes need no transaction, because each inode is on the shard of its name.
+  Task<> ChangeUntilFinished(ShardId shard) {
+    while (finished_count_ < kReaderCount) {
+      const std::string name = FindName(shard);
+      ++started_link_count_;
+      EXPECT_OK(co_await first_->CreateDirectory(root_, directory_, name, 0777, shard));
+      if (GetParam()) {
+        EXPECT_OK(co_await first_->RemoveDirectory(root_, directory_, name));
+        --started_link_count_;
+      } else {
+        ++confirmed_link_count_;
+      }
+    }
+  }
+
+  Task<> ReadRepeatedly() {
+    for (int count = 0; count < kReadCount; ++count) {
+      const uint32_t min_link_count = confirmed_link_count_;
+      const Result<InodeInfo> inode = co_await second_->GetAttributes(root_, directory_);
+      EXPECT_OK(inode);
+      EXPECT_GE(inode->attributes.link_count(), min_link_count);
+      EXPECT_LE(inode->attributes.link_count(), GetParam() ? 4 : started_link_count_);
+    }
+    ++finished_count_;
+  }
+
+  int finished_count_ = 0;
+  uint32_t started_link_count_ = 2;
+  uint32_t confirmed_link_count_ = 2;
+};
 
 TEST_P(BusyDirectoryTest, ConcurrentStatsNeedFewTransactions) {
-  constexpr int kReaderCount = 32;
-  constexpr int kReadCount = 10;
   EXPECT_OK(Split());
   int message_count = 0;  // A request and a response for each transaction.
   filter_ = [&](const sim::Message& message) {
@@ -158,37 +190,10 @@ TEST_P(BusyDirectoryTest, ConcurrentStatsNeedFewTransactions) {
   world_.GetFabric().SetDelayFunction([](const sim::Message& message) {
     return message.method == methods::kGetInode.id && message.reactor_key == kShardCount ? Duration(37ms) : 0ms;
   });
-  int finished_count = 0;
-  uint32_t started_link_count = 2;
-  uint32_t confirmed_link_count = 2;
-  // These changes need no transaction, because each inode is on the shard of its name.
-  const auto change_until_finished = [&](ShardId shard) -> Task<> {
-    while (finished_count < kReaderCount) {
-      const std::string name = FindName(shard);
-      ++started_link_count;
-      EXPECT_OK(co_await first_->CreateDirectory(root_, directory_, name, 0777, shard));
-      if (GetParam()) {
-        EXPECT_OK(co_await first_->RemoveDirectory(root_, directory_, name));
-        --started_link_count;
-      } else {
-        ++confirmed_link_count;
-      }
-    }
-  };
-  const auto read_repeatedly = [&]() -> Task<> {
-    for (int count = 0; count < kReadCount; ++count) {
-      const uint32_t min_link_count = confirmed_link_count;
-      const Result<InodeInfo> inode = co_await second_->GetAttributes(root_, directory_);
-      EXPECT_OK(inode);
-      EXPECT_GE(inode->attributes.link_count(), min_link_count);
-      EXPECT_LE(inode->attributes.link_count(), GetParam() ? 4 : started_link_count);
-    }
-    ++finished_count;
-  };
-  for (const ShardId shard : {kOwnShard, kShardCount}) first_.process->Spawn(change_until_finished(shard));
+  for (const ShardId shard : {kOwnShard, kShardCount}) first_.process->Spawn(ChangeUntilFinished(shard));
   world_.RunFor(100ms);
-  for (int count = 0; count < kReaderCount; ++count) second_.process->Spawn(read_repeatedly());
-  EXPECT_TRUE(world_.RunUntil([&] { return finished_count == kReaderCount; }, 120s));
+  for (int count = 0; count < kReaderCount; ++count) second_.process->Spawn(ReadRepeatedly());
+  EXPECT_TRUE(world_.RunUntil([&] { return finished_count_ == kReaderCount; }, 120s));
   world_.RunFor(2s);
   EXPECT_LE(message_count / 2, GetParam() ? kReaderCount * kReadCount / 4 : 0);
 }
