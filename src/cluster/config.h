@@ -71,6 +71,9 @@ struct ClusterConfig {
   Duration leader_balancing_delay = 30s;  // A shard that is healthy for this long returns to its preferred leader.
   // The shortest pause between two comparisons of a shard's replicas. 0 never compares or scrubs them.
   Duration meta_scrub_interval = 10min;
+  // The time within which a node's scrubber must read all that it stores.
+  Duration data_scrub_period = 30 * 24h;
+  Duration archive_scrub_period = 365 * 24h;
 
   // A directory is split over shards when it has this many names, or when it overloads its shard. 0 never splits by
   // size.

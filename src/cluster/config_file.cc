@@ -56,6 +56,8 @@ void VisitFields(auto& config, auto visit) {
   visit("replacement_delay", config.replacement_delay);
   visit("leader_balancing_delay", config.leader_balancing_delay);
   visit("meta_scrub_interval", config.meta_scrub_interval);
+  visit("data_scrub_period", config.data_scrub_period);
+  visit("archive_scrub_period", config.archive_scrub_period);
   visit("split_name_count", config.split_name_count);
   visit("split_hot_directories", config.split_hot_directories);
   visit("lease_duration", config.lease_duration);
@@ -384,6 +386,8 @@ Status ValidateConfig(const ClusterConfig& config) {
   FIRN_RETURN_IF_ERROR(RequireRange("wal_segment_size", config.wal_segment_size, 4 * kKiB, kGiB));
   FIRN_RETURN_IF_ERROR(RequireRange("wal_segment_limit", config.wal_segment_limit, 2));
   FIRN_RETURN_IF_ERROR(RequireRange("raft_retained_bytes", config.raft_retained_bytes, kMiB, 1024 * kGiB));
+  FIRN_RETURN_IF_ERROR(RequireRange("data_scrub_period", config.data_scrub_period, 1s, 3650 * 24h));
+  FIRN_RETURN_IF_ERROR(RequireRange("archive_scrub_period", config.archive_scrub_period, 1s, 3650 * 24h));
   FIRN_RETURN_IF_ERROR(RequireRange("lease_duration", config.lease_duration, 1ms, 24h));
   FIRN_RETURN_IF_ERROR(RequireRange("session_lease_duration", config.session_lease_duration, 1ms, 24h));
   FIRN_RETURN_IF_ERROR(RequireRange("high_watermark_percent", config.high_watermark_percent, 2, 99));

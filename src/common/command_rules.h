@@ -69,4 +69,6 @@ inline constexpr Rule kRelocationsRenewRejectedCopies{pb::COMMAND_VERSION_FORMAT
 inline constexpr Rule kReplacedFilesFreeProjectQuota{pb::COMMAND_VERSION_FORMAT_4};
 inline constexpr Rule kRequestersMayCancel{pb::COMMAND_VERSION_FORMAT_4};
 
+inline constexpr Rule kInventoriesAreIndexed{pb::COMMAND_VERSION_INVENTORY_INDEXES};
+
 }  // namespace firn::rules

@@ -14,6 +14,7 @@ constexpr auto kReleasedLevels = std::to_array<LevelFormats>({
     {6, 4, pb::COMMAND_VERSION_FORMAT_4},           // kFiveVotersLevel
     {6, 4, pb::COMMAND_VERSION_FORMAT_4},           // kSiteObjectsLevel
     {6, 4, pb::COMMAND_VERSION_SPLIT_DIRECTORIES},  // kSplitDirectoriesLevel
+    {6, 4, pb::COMMAND_VERSION_INVENTORY_INDEXES},  // kInventoryIndexesLevel
 });
 
 // The highest wire version of the previous release, or 6 while that is higher.

@@ -121,6 +121,7 @@ pb::CommandResult ShardStateMachine::ApplyCommand(pb::Command& command) {
     case pb::Command::kRecordParents:
       ApplyRecordParents(state_, command.record_parents());
       break;
+    case pb::Command::kIndexInventory:
     case pb::Command::KIND_NOT_SET:
       AbortProcess(fmt::format("entry {} of shard {} has a command that this version does not know",
                                state_.entry_index(), state_.shard()));
