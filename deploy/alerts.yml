@@ -45,6 +45,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not know yet which copies it lacks"
           runbook: runbook.md#a-dead-node
+      - alert: FirnScrubBehind
+        expr: firn_data_scrub_lag_seconds > 0 or firn_archive_scrub_lag_seconds > 0
+        for: 6h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is {{ $value | humanizeDuration }} behind its scrub period"
+          runbook: runbook.md#a-late-scrub
       - alert: FirnCorruptionFound
         expr: >
           increase(firn_data_bad_chunks_found_total[1h]) > 0 or increase(firn_archive_bad_copies_found_total[1h]) >

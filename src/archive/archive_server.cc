@@ -61,7 +61,7 @@ class ArchiveServer final : public Service {
         transfer_(network, environment.config, *store_, drive_service_.GetDrives(), router_),
         repairer_(*store_, router_, transfer_, sole_copies_),
         repacker_(network, environment.config, *store_, router_, transfer_, repairer_),
-        scrubber_(environment.node, *store_, drive_service_.GetDrives(),
+        scrubber_(environment.node, *store_, drive_service_.GetDrives(), environment.config.archive_scrub_period,
                   FindNode(environment.config, node_)->archive.scrub_interval),
         watcher_(network, *store_, repairer_, spool != nullptr ? kBackendCheckInterval : kVolumeCheckInterval),
         evacuator_(router_, transfer_, repairer_, [this](NodeId node) { return CopyMarks(node); }),
@@ -185,7 +185,7 @@ class ArchiveServer final : public Service {
     status.set_quarantined_copies(quarantine_.GetItemCount());
     status.set_copies_repaired(repairer_.GetRepairedCount());
     status.set_bad_copies_found(store_->GetBadCopyCount());
-    status.set_bytes_scrubbed(scrubber_.GetScrubbedBytes());
+    scrubber_.FillStatus(status);
     status.set_total_bytes(space_.total_bytes);
     status.set_available_bytes(space_.available_bytes);
     space_requested_.NotifyAll();

@@ -25,20 +25,31 @@ Task<Result<std::string>> ReadRange(DriveHandle& drive, uint64_t offset, uint64_
 
 }  // namespace
 
-VolumeScrubber::VolumeScrubber(NodeId node, VolumeStore& store, DrivePool& drives, Duration recall_interval)
-    : node_(node), store_(store), drives_(drives), recall_interval_(recall_interval) {
+VolumeScrubber::VolumeScrubber(NodeId node, VolumeStore& store, DrivePool& drives, Duration period,
+                               Duration recall_interval)
+    : node_(node),
+      store_(store),
+      drives_(drives),
+      recall_interval_(recall_interval),
+      schedule_(store.GetCatalog().GetStore(), period) {
   tasks_.Spawn(RunPasses());
   tasks_.Spawn(RecheckUnreadableVolumes());
+}
+
+void VolumeScrubber::FillStatus(pb::ArchiveNodeStatus& status) const {
+  status.set_bytes_scrubbed(scrubbed_bytes_);
+  status.set_scrub_lag_s(schedule_.GetLag(GetVolumeCount()) / 1s);
 }
 
 Task<> VolumeScrubber::RunPasses() {
   Catalog& catalog = store_.GetCatalog();
   while (true) {
-    co_await Sleep(kMinPassPause);
+    co_await Sleep(schedule_.LimitPassPause(kMinPassPause));
     for (std::optional<VolumeId> volume = catalog.FindNextVolume(catalog.GetSummary().scrub_cursor()); volume;
          volume = catalog.FindNextVolume(*volume)) {
       if (IsSyntheticVolume(*volume) || IsSiteVolume(*volume)) break;  // These have the highest ids.
       if (!IsDue(*volume)) {
+        FinishVolume(*volume);
         co_await Sleep(kSkipPause);
         continue;
       }
@@ -53,11 +64,17 @@ Task<> VolumeScrubber::RunPasses() {
         if (status.ok() || (status.code() == pb::UNAVAILABLE && store_.GetUnreadableVolumes().contains(*volume))) break;
         if (status.code() == pb::UNAVAILABLE) co_await Sleep(kRepairRetryDelay);
       }
-      catalog.SetScrubCursor(*volume);
-      co_await Sleep(kPauseFactor * (GetNow() - start));
+      FinishVolume(*volume);
+      co_await Sleep(std::min(kPauseFactor * (GetNow() - start), schedule_.GetSlack(GetVolumeCount())));
     }
     if (catalog.GetSummary().scrub_cursor() != 0) catalog.SetScrubCursor(0);
+    schedule_.FinishPass();
   }
+}
+
+void VolumeScrubber::FinishVolume(VolumeId volume) {
+  store_.GetCatalog().SetScrubCursor(volume);
+  schedule_.AddProgress(1);
 }
 
 bool VolumeScrubber::IsDue(VolumeId volume) const {
@@ -74,7 +91,7 @@ void VolumeScrubber::RecordVerification(VolumeId volume) {
 }
 
 Task<> VolumeScrubber::WaitForIdleDrives() {
-  const TimePoint deadline = GetNow() + kMaxIdleWait;
+  const TimePoint deadline = GetNow() + std::min(kMaxIdleWait, schedule_.GetSlack(GetVolumeCount()));
   while (GetNow() < std::min(deadline, drives_.GetLastUseTime() + kRequiredIdleTime)) {
     co_await SleepUntil(std::min(deadline, drives_.GetLastUseTime() + kRequiredIdleTime));
   }

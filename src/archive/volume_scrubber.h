@@ -2,23 +2,26 @@
 
 #include "archive/drive_pool.h"
 #include "archive/volume_store.h"
+#include "storage/scrub_schedule.h"
 
 namespace firn {
 
-// Reads every copy against its checksum, a volume at a time, while the node's drives have nothing else to do.
-// It verifies unreadable copies again every few seconds.
+// Reads every copy against its checksum, a volume at a time, while the node's drives have nothing else to do, or on any
+// free drive if the pass would otherwise exceed `period`. It verifies unreadable copies again every few seconds.
 class VolumeScrubber {
  public:
   // A volume in a back end is recalled and read only once it has not been verified for `recall_interval`, unless that
   // is 0.
-  VolumeScrubber(NodeId node, VolumeStore& store, DrivePool& drives, Duration recall_interval);
+  VolumeScrubber(NodeId node, VolumeStore& store, DrivePool& drives, Duration period, Duration recall_interval);
 
-  uint64_t GetScrubbedBytes() const { return scrubbed_bytes_; }
+  void FillStatus(pb::ArchiveNodeStatus& status) const;
 
  private:
   enum class Selection { kAllCopies, kUnreadableCopies };
 
   Task<> RunPasses();
+  uint64_t GetVolumeCount() const { return store_.GetCatalog().GetSummary().volume_count(); }
+  void FinishVolume(VolumeId volume);
   bool IsDue(VolumeId volume) const;
   void RecordVerification(VolumeId volume);
   Task<> WaitForIdleDrives();
@@ -31,6 +34,7 @@ class VolumeScrubber {
   VolumeStore& store_;
   DrivePool& drives_;
   const Duration recall_interval_;
+  ScrubSchedule schedule_;  // Its unit is a volume.
   uint64_t scrubbed_bytes_ = 0;
   TaskScope tasks_;
 };

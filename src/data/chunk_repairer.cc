@@ -123,7 +123,11 @@ Task<Status> ChunkRepairer::ReportLostChunks(ShardId shard, const std::vector<Ch
     if (GetVerdict(*verdicts, index) != pb::VERDICT_LIVE || store_.HasIntactChunk(ids[index])) continue;
     // A copy that an I/O error marked as bad may be readable again.
     if ((co_await store_.Read(ids[index], 0, 0)).ok()) continue;
-    Cancel(ids[index]);  // That read has scheduled it again.
+    Cancel(ids[index]);                                   // That read has scheduled it again.
+    if (!store_.CheckPresenceIsKnown(ids[index]).ok()) {  // This node may still have a copy.
+      Schedule(ids[index], kRepairRetryDelay);
+      continue;
+    }
     losses_.Add(ids[index]);
     *report.add_chunks() = ids[index].ToProto();
   }

@@ -52,6 +52,7 @@ class ChunkStore {
   std::vector<SegmentEntry> ListRecords(ChunkId after, size_t limit) const { return index_->ListChunks(after, limit); }
 
   KeyValueStore& GetIndexStore() { return index_->GetStore(); }
+  const pb::ChunkStoreRecord& GetSummary() const { return index_->GetSummary(); }
 
   ChunkId GetScrubCursor() const { return ChunkId::FromProto(index_->GetSummary().scrub_cursor()); }
   void SetScrubCursor(const ChunkId& id) { index_->SetScrubCursor(id); }

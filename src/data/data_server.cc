@@ -9,6 +9,7 @@
 #include "cluster/map_follower.h"
 #include "cluster/reactor_runner.h"
 #include "data/chunk_migrator.h"
+#include "data/chunk_scrubber.h"
 #include "data/copy_chunk.h"
 #include "data/data_methods.h"
 #include "data/shard_follower.h"
@@ -21,13 +22,6 @@ namespace {
 constexpr uint64_t kMaxPendingWriteBytes = 512 * kMiB;
 constexpr size_t kListPageSize = 1024;
 constexpr Duration kShardLookupTimeout = 2s;
-
-// A scrubbing pass reads at most kScrubBandwidth, and is followed by a pause of kScrubPauseFactor times its duration.
-constexpr uint64_t kScrubBandwidth = 32 * kMiB;
-constexpr uint64_t kMinScrubCost = 32 * kKiB;  // Of a small chunk, which takes a disk operation too.
-constexpr size_t kScrubPageSize = 128;
-constexpr int kScrubPauseFactor = 4;
-constexpr Duration kMinScrubPause = 20s;
 
 class DataServer final : public Service {
  public:
@@ -45,6 +39,7 @@ class DataServer final : public Service {
             [this](std::vector<ChunkWrite> writes) { return StoreChunks(std::move(writes), ChunkOrigin::kCopy); }),
         migrator_(*environment.reactors.front().network, environment.node, *store_, quarantine_,
                   router_.GetMapClient()),
+        scrubber_(*store_, environment.config.data_scrub_period),
         map_follower_(environment, stored_map_version,
                       {[this](pb::Heartbeat& heartbeat) { return FillHeartbeat(heartbeat); }}),
         server_(*environment.reactors.front().network),
@@ -62,7 +57,6 @@ class DataServer final : public Service {
                      [this](const CallContext&, auto& request) { return ListChunks(request); });
     server_.Register(methods::kListCopyChunks,
                      [this](const CallContext&, auto& request) { return ListCopyChunks(*store_, request); });
-    tasks_.Spawn(RunScrubber());
   }
 
   // The first reactor owns the store. The others only receive and send chunks, which is most of the work for large
@@ -195,38 +189,12 @@ class DataServer final : public Service {
     status->set_chunks_repaired(repairer_.GetRepairedCount());
     status->set_quarantined_chunks(quarantine_.GetItemCount());
     status->set_is_retaining(quarantine_.IsRetaining());
-    status->set_bytes_scrubbed(scrubbed_bytes_);
+    scrubber_.FillStatus(*status);
     for (const ShardFollower& follower : followers_) {
       status->set_unconfirmed_chunks(status->unconfirmed_chunks() + follower.GetUnconfirmedCount());
       if (follower.IsReconciling()) status->set_is_reconciling(true);
     }
     co_return status;
-  }
-
-  Task<> RunScrubber() {
-    Duration pass_duration = 0s;
-    while (true) {
-      co_await Sleep(std::max(kMinScrubPause, kScrubPauseFactor * pass_duration));
-      const TimePoint start = GetNow();
-      co_await ScrubChunks();
-      pass_duration = GetNow() - start;
-    }
-  }
-
-  // Continues from the stored cursor, so that frequent restarts do not keep the last chunks from being read.
-  Task<> ScrubChunks() {
-    while (true) {
-      const pb::ListStoredChunksResponse page =
-          co_await store_->List(store_->GetScrubCursor(), kScrubPageSize, /*verify_content=*/true);
-      uint64_t cost = 0;
-      for (const pb::ListStoredChunksResponse::Chunk& chunk : page.chunks()) {
-        scrubbed_bytes_ += chunk.length();
-        cost += std::max(chunk.length(), kMinScrubCost);
-      }
-      store_->SetScrubCursor(page.is_last_page() ? ChunkId{} : ChunkId::FromProto(page.chunks().rbegin()->id()));
-      co_await Sleep(Duration(1s) * cost / kScrubBandwidth);
-      if (page.is_last_page()) co_return;
-    }
   }
 
   std::unique_ptr<ChunkStore> store_;
@@ -237,9 +205,9 @@ class DataServer final : public Service {
   std::deque<ShardFollower> followers_;
   uint64_t reconciled_placement_version_ = 0;  // The followers have started to compare inventories under it.
   ChunkMigrator migrator_;
+  ChunkScrubber scrubber_;
   MapFollower map_follower_;
   uint64_t pending_write_bytes_ = 0;
-  uint64_t scrubbed_bytes_ = 0;
   TaskScope tasks_;
   RpcServer server_;
   std::vector<std::optional<RpcServer>> transfer_servers_;

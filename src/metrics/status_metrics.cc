@@ -31,7 +31,7 @@ constexpr auto kCounterSuffixes = std::to_array<std::string_view>(
      "_read", "_written", "_mounts", "_releases", "_time_ns"});
 
 constexpr auto kTimeUnits =
-    std::to_array<std::pair<std::string_view, double>>({{"_ns", 1e9}, {"_us", 1e6}, {"_ms", 1e3}});
+    std::to_array<std::pair<std::string_view, double>>({{"_ns", 1e9}, {"_us", 1e6}, {"_ms", 1e3}, {"_s", 1}});
 
 std::optional<double> ReadNumber(const Message& message, const FieldDescriptor* field) {
   if (field->is_repeated()) return std::nullopt;

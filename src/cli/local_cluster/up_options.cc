@@ -171,6 +171,10 @@ void UpOptions::AddTo(CLI::App& command) {
               "A shard that is healthy for this time returns to its preferred leader; 0 never moves a leader");
   AddQuantity(command, "--meta-scrub-interval", &ClusterConfig::meta_scrub_interval,
               "The shortest pause between two comparisons of a shard's replicas; 0 never compares");
+  AddQuantity(command, "--data-scrub-period", &ClusterConfig::data_scrub_period,
+              "Time within which a data node verifies all its chunks");
+  AddQuantity(command, "--archive-scrub-period", &ClusterConfig::archive_scrub_period,
+              "Time within which an archive node verifies all its volumes");
   AddQuantity(command, "--fast-tier-capacity", &ClusterConfig::fast_tier_capacity,
               "File data that the data nodes may hold; 0 selects the size of their disks");
   AddCount(command, "--high-watermark", &ClusterConfig::high_watermark_percent,

@@ -160,5 +160,30 @@ TEST(ScrubbingTest, YieldsItsDriveAtOnce) {
   EXPECT_EQ(cluster.GetNodeStatus(node).bad_copies_found(), 0);
 }
 
+// A volume takes 3 s with its mount, so the usual pauses would stretch a pass to 8 minutes.
+TEST(ScrubbingTest, KeepsItsPeriodAndReportsDowntimeAsLag) {
+  ClusterConfig config = ArchiveCluster::MakeConfig(2, /*volume_size=*/kMiB);
+  config.archive_scrub_period = 100s;
+  ArchiveCluster cluster(config);
+  cluster.Archive(MakeObjects(1, 8, kMiB));
+  const NodeId node = ArchiveCluster::kFirstNode;
+  ASSERT_GE(cluster.GetNodeStatus(node).volume_count(), 8);
+  cluster.world.RunFor(100s);
+  const uint64_t initial_bytes = cluster.GetNodeStatus(node).bytes_scrubbed();
+  for (int count = 0; count < 30; ++count) {
+    cluster.world.RunFor(10s);
+    EXPECT_EQ(cluster.GetNodeStatus(node).scrub_lag_s(), 0);
+  }
+  EXPECT_GE(cluster.GetNodeStatus(node).bytes_scrubbed() - initial_bytes, 3 * 8 * kMiB);
+
+  cluster.nodes[0]->Crash();
+  cluster.world.RunFor(300s);
+  cluster.nodes[0]->Start();
+  cluster.world.RunFor(1s);
+  EXPECT_GE(cluster.GetNodeStatus(node).scrub_lag_s(), 200);
+  cluster.world.RunFor(40s);
+  EXPECT_EQ(cluster.GetNodeStatus(node).scrub_lag_s(), 0);
+}
+
 }  // namespace
 }  // namespace firn
