@@ -20,6 +20,9 @@ constexpr auto kReleasedLevels = std::to_array<LevelFormats>({
 // The highest wire version of the previous release, or 6 while that is higher.
 constexpr uint32_t kLowestWireVersion = 6;
 
+// From the previous release's highest version to this one's. Raise the highest with any change of a Transfer function.
+constexpr WireVersionRange kReleasedHandoverVersions = {1, 1};
+
 #ifdef FIRN_NEXT_RELEASE
 // For the executable firn-next, which stands for the next release in tests: a further level that raises each version.
 constexpr auto kLevels = [] {
@@ -30,8 +33,11 @@ constexpr auto kLevels = [] {
                    static_cast<pb::CommandVersion>(last.command_version + 1)};
   return levels;
 }();
+constexpr WireVersionRange kHandoverVersions = {kReleasedHandoverVersions.highest,
+                                                kReleasedHandoverVersions.highest + 1};
 #else
 constexpr auto kLevels = kReleasedLevels;
+constexpr WireVersionRange kHandoverVersions = kReleasedHandoverVersions;
 #endif
 
 static_assert(std::ranges::is_sorted(kLevels, {}, &LevelFormats::wire_version) &&
@@ -73,5 +79,7 @@ Result<uint32_t> NegotiateWireVersion(WireVersionRange peer) {
                 fmt::format("the caller has wire versions {} to {} and the server has {} to {}; upgrade the older one",
                             peer.lowest, peer.highest, own.lowest, own.highest));
 }
+
+WireVersionRange GetHandoverVersions() { return kHandoverVersions; }
 
 }  // namespace firn

@@ -48,4 +48,7 @@ WireVersionRange GetWireVersions();
 // The highest version that this program and `peer` speak.
 Result<uint32_t> NegotiateWireVersion(WireVersionRange peer);
 
+// The formats in which this program can hand a mount over or take one over; see client/state_archive.h.
+WireVersionRange GetHandoverVersions();
+
 }  // namespace firn

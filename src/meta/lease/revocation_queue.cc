@@ -74,6 +74,11 @@ bool RevocationQueue::Expedite(uint64_t first_sequence, uint64_t last_sequence, 
   return begin != end;
 }
 
+bool RevocationQueue::RepeatDeliveries(TimePoint now) {
+  for (auto& [sequence, entry] : entries_) entry.next_delivery_time = now;
+  return !entries_.empty();
+}
+
 bool RevocationQueue::Expire(TimePoint now) {
   bool is_delivery_due = false;
   for (auto position = entries_.begin(); position != entries_.end();) {

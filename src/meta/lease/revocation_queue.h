@@ -46,6 +46,8 @@ class RevocationQueue {
 
   // Makes the revocations in [first_sequence, last_sequence] due for delivery. Returns whether there are any.
   bool Expedite(uint64_t first_sequence, uint64_t last_sequence, TimePoint now);
+  // The same for all, also for those that have been delivered.
+  bool RepeatDeliveries(TimePoint now);
 
   // Ends the waits that a lease or the session lease no longer justifies. Returns whether a delivery is due.
   bool Expire(TimePoint now);

@@ -110,7 +110,9 @@ Task<Result<pb::ClientList>> InspectionService::ListClients(const CallContext& /
     pb::ClientList::Client& client = *list.add_clients();
     client.set_id(session.record.client_id());
     client.set_name(session.record.client_name());
-    client.set_highest_feature_level(std::max(session.record.highest_feature_level(), kFirstFeatureLevel));
+    const FeatureLevel successor_level = core_.GetSessions().GetSuccessorFeatureLevel(id);
+    client.set_highest_feature_level(
+        successor_level != 0 ? successor_level : std::max(session.record.highest_feature_level(), kFirstFeatureLevel));
   }
   std::ranges::sort(*list.mutable_clients(), {}, &pb::ClientList::Client::id);
   co_return list;
