@@ -122,6 +122,7 @@ pb::CommandResult ShardStateMachine::ApplyCommand(pb::Command& command) {
       ApplyRecordParents(state_, command.record_parents());
       break;
     case pb::Command::kIndexInventory:
+    case pb::Command::kStage:
     case pb::Command::KIND_NOT_SET:
       AbortProcess(fmt::format("entry {} of shard {} has a command that this version does not know",
                                state_.entry_index(), state_.shard()));

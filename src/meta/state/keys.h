@@ -51,6 +51,11 @@ enum class Table : char {
   kPurgeByObject = 'Q',
   kPolicy = 'U',    // See meta/state/policy_index.h.
   kPinTotal = 'N',  // uid, in 8 bytes -> bytes that the user has pinned
+
+  // For staging requests; see meta/state/stage_shares.h.
+  kStage = 'V',       // uid, name -> StageRecord, on the registry's shard
+  kStageShare = 'E',  // id -> StageShare
+  kStageFile = 'F',   // id, StageFileState, fid -> empty
 };
 
 inline void AppendKeyPart(std::string& key, std::unsigned_integral auto part) { AppendBigEndian(key, part); }
