@@ -4,6 +4,7 @@
 #include "admin/storage_check.h"
 #include "archive/archive_methods.h"
 #include "archive/imported_volume.h"
+#include "cluster/chunk_placement.h"
 #include "cluster/cluster_map.h"
 #include "cluster/meta_methods.h"
 #include "common/escape.h"

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cluster/cluster_map.h"
+#include "cluster/chunk_placement.h"
 
 namespace firn {
 

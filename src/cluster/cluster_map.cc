@@ -1,28 +1,11 @@
 #include "cluster/cluster_map.h"
 
-#include <functional>
-#include <ranges>
-
 #include "cluster/placement.h"
-#include "common/checksum.h"
-#include "common/coding.h"
 
 namespace firn {
 namespace {
 
-constexpr uint64_t kPlacementGroupCount = 4096;
-constexpr size_t kChunkTargetCount = kReplicaCount + 2;
 constexpr uint32_t kMaxMetaReplicaCount = 5;
-
-// Rendezvous hashing of the chunk's placement group: a new node takes only its own share of the groups.
-std::vector<NodeId> PlaceChunk(const pb::ClusterMap& map, const pb::NodeSet& placement, const ChunkId& chunk,
-                               size_t node_count = kReplicaCount) {
-  std::string group;
-  AppendBigEndian(group, chunk.nonce % kPlacementGroupCount);
-  std::vector<NodeId> nodes(placement.nodes().begin(), placement.nodes().end());
-  std::ranges::sort(nodes, std::greater{}, [&group](NodeId node) { return ComputeHash(group, node); });
-  return ChooseAcrossDomains(map, std::move(nodes), node_count);
-}
 
 }  // namespace
 
@@ -126,8 +109,8 @@ size_t CountDomainConflicts(const pb::ClusterMap& map, NodeId node, const std::v
                                [&](NodeId other) { return other != node && FindNode(map, other)->domain() == domain; });
 }
 
-std::vector<NodeId> ChooseAcrossDomains(const pb::ClusterMap& map, std::vector<NodeId> candidates, size_t count) {
-  std::vector<NodeId> chosen;
+std::vector<NodeId> ChooseAcrossDomains(const pb::ClusterMap& map, std::vector<NodeId> candidates, size_t count,
+                                        std::vector<NodeId> chosen) {
   for (size_t conflict_limit = 0; chosen.size() < count && !candidates.empty(); ++conflict_limit) {
     for (auto node = candidates.begin(); node != candidates.end() && chosen.size() < count;) {
       if (CountDomainConflicts(map, *node, chosen) > conflict_limit) {
@@ -146,42 +129,6 @@ std::vector<NodeId> GetGroupHosts(const pb::ClusterMap& map, ShardId group) {
   std::vector<NodeId> hosts(placement.voters().begin(), placement.voters().end());
   hosts.insert(hosts.end(), placement.extra_hosts().begin(), placement.extra_hosts().end());
   return hosts;
-}
-
-std::vector<NodeId> GetChunkReplicas(const pb::ClusterMap& map, const ChunkId& chunk) {
-  return PlaceChunk(map, *map.chunk_placements().rbegin(), chunk);
-}
-
-std::vector<NodeId> GetChunkTargets(const pb::ClusterMap& map, const ChunkId& chunk) {
-  return PlaceChunk(map, *map.chunk_placements().rbegin(), chunk, kChunkTargetCount);
-}
-
-std::vector<NodeId> GetChunkSources(const pb::ClusterMap& map, const ChunkId& chunk) {
-  if (map.chunk_placements_size() == 1) return GetChunkTargets(map, chunk);
-  std::vector<NodeId> sources;
-  for (const size_t node_count : {kReplicaCount, kChunkTargetCount}) {
-    for (const pb::NodeSet& placement : map.chunk_placements() | std::views::reverse) {
-      for (NodeId node : PlaceChunk(map, placement, chunk, node_count)) {
-        if (!Contains(sources, node)) sources.push_back(node);
-      }
-    }
-  }
-  return sources;
-}
-
-std::map<NodeId, double> ComputeChunkShares(const pb::ClusterMap& map) {
-  const pb::NodeSet& placement = *map.chunk_placements().rbegin();
-  const std::vector<NodeId> nodes(placement.nodes().begin(), placement.nodes().end());
-  std::map<NodeId, double> shares;
-  if (std::ranges::all_of(nodes, [&](NodeId node) { return CountDomainConflicts(map, node, nodes) == 0; })) {
-    const auto node_count = static_cast<double>(std::max(nodes.size(), kReplicaCount));
-    for (const NodeId node : nodes) shares[node] = kReplicaCount / node_count;
-    return shares;
-  }
-  for (uint64_t group = 0; group < kPlacementGroupCount; ++group) {
-    for (const NodeId node : PlaceChunk(map, placement, {.nonce = group})) shares[node] += 1.0 / kPlacementGroupCount;
-  }
-  return shares;
 }
 
 std::vector<NodeId> GetArchiveSources(const pb::ClusterMap& map) {

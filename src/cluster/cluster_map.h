@@ -62,24 +62,14 @@ std::vector<NodeId> GetServers(const pb::ClusterMap& map);
 size_t CountDomainConflicts(const pb::ClusterMap& map, NodeId node, const std::vector<NodeId>& others);
 
 // The first `count` of `candidates`, passing over those in the failure domain of an earlier choice while possible.
-std::vector<NodeId> ChooseAcrossDomains(const pb::ClusterMap& map, std::vector<NodeId> candidates, size_t count);
+// The result starts with `chosen`, which counts toward `count`.
+std::vector<NodeId> ChooseAcrossDomains(const pb::ClusterMap& map, std::vector<NodeId> candidates, size_t count,
+                                        std::vector<NodeId> chosen = {});
 
 inline uint32_t GetShardCount(const pb::ClusterMap& map) { return map.groups_size() - 1; }
 
 // The nodes that run a replica of `group`, the preferred leader first.
 std::vector<NodeId> GetGroupHosts(const pb::ClusterMap& map, ShardId group);
-
-// The data nodes that should store `chunk`, in the order in which readers try them.
-std::vector<NodeId> GetChunkReplicas(const pb::ClusterMap& map, const ChunkId& chunk);
-
-// GetChunkReplicas, followed by up to two substitutes, which take `chunk` while a majority of its replicas is down.
-std::vector<NodeId> GetChunkTargets(const pb::ClusterMap& map, const ChunkId& chunk);
-
-// GetChunkTargets, and the nodes that may still have `chunk` from an earlier placement. The replicas come first.
-std::vector<NodeId> GetChunkSources(const pb::ClusterMap& map, const ChunkId& chunk);
-
-// For each data node of the newest placement, the fraction of all chunks that it has a replica of.
-std::map<NodeId, double> ComputeChunkShares(const pb::ClusterMap& map);
 
 // The archive nodes in use, and those whose copies are still being rebuilt.
 std::vector<NodeId> GetArchiveSources(const pb::ClusterMap& map);

@@ -49,6 +49,8 @@ struct NodeConfig {
   bool is_added = false;
   bool is_removed = false;  // The node must not start again. An initial node stays part of the initial map.
   ArchiveBackendConfig archive;
+  // The directories of a data node's disks, absolute or relative to its data directory. Empty selects "." alone.
+  std::vector<std::string> disks;
 };
 
 // What all processes of a cluster agree on. The nodes, shard_count, feature_level and meta_replica_count are those of

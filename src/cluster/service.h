@@ -27,6 +27,8 @@ struct Environment {
   NodeId node = 0;
   std::vector<Reactor> reactors;
   Disk* disk = nullptr;
+  // Of a data server: the disk at one of NodeConfig::disks. Does no I/O. The disk outlives the service.
+  std::function<Disk&(const std::string& path)> get_data_disk;
   // Of a metadata server. It receives, writes and acknowledges log entries. Its calls of File::WriteAndSync must
   // append, one at a time: they may block it, and may zero the rest of the last block.
   std::optional<Reactor> log_reactor;

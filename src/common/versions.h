@@ -21,6 +21,7 @@ inline constexpr FeatureLevel kSiteObjectsLevel = 3;
 inline constexpr FeatureLevel kSplitDirectoriesLevel = 4;
 inline constexpr FeatureLevel kInventoryIndexesLevel = 5;
 inline constexpr FeatureLevel kStagingLevel = 6;
+inline constexpr FeatureLevel kDataDisksLevel = 7;
 
 // The formats that a cluster writes while a level is active.
 struct LevelFormats {

@@ -4,6 +4,7 @@
 #include <span>
 #include <utility>
 
+#include "cluster/chunk_placement.h"
 #include "cluster/chunk_shares.h"
 #include "cluster/map_client.h"
 #include "cluster/placement.h"

@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "cluster/chunk_placement.h"
 #include "cluster/placement.h"
 
 namespace firn {

@@ -4,6 +4,7 @@
 #include <set>
 #include <vector>
 
+#include "cluster/chunk_placement.h"
 #include "cluster/map_client.h"
 #include "data/chunk_store.h"
 #include "data/data_methods.h"

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "cluster/chunk_placement.h"
 #include "common/retry_delays.h"
 #include "storage/shard_calls.h"
 

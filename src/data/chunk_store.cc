@@ -243,6 +243,7 @@ Task<Result<pb::DataNodeStatus>> ChunkStore::GetStatus() {
   status.set_bytes_used(index_->GetSummary().bytes_used());
   status.set_residual_bytes(index_->GetSummary().residual_bytes());
   status.set_total_bytes(space->total_bytes);
+  status.set_capacity_bytes(space->total_bytes - ComputeDiskReserve(space->total_bytes));
   status.set_available_bytes(space->available_bytes);
   status.set_chunks_collected(removed_chunk_count_);
   status.set_bad_chunks_found(bad_chunk_count_);

@@ -103,7 +103,8 @@ class DataServer final : public Service {
     if (migrator_.IsSettled(reconciled_placement_version_) && repairer_.GetPendingCount() == 0 && !is_reconciling) {
       heartbeat.set_settled_placement_version(reconciled_placement_version_);
     }
-    co_return;
+    if (const auto status = co_await store_->GetStatus(); status.ok())
+      heartbeat.set_capacity_bytes(status->capacity_bytes());
   }
 
   Task<Status> FindShard(Fid fid) {

@@ -6,7 +6,6 @@
 #include "cluster/hsm_methods.h"
 #include "data/data_methods.h"
 #include "io/task_scope.h"
-#include "storage/space_guard.h"
 
 namespace firn::mover {
 namespace {
@@ -14,7 +13,7 @@ namespace {
 constexpr Duration kRetryInterval = 500ms;
 constexpr Duration kCallTimeout = 2s;
 
-// The disk that is smallest for its share of the chunks fills first. The capacity is 0 if no node answers.
+// The node that is smallest for its share of the chunks fills first. The capacity is 0 if no node answers.
 Task<pb::CapacityReport> MeasureCapacity(Network& network, std::map<NodeId, double> shares) {
   const TimePoint start_time = GetNow();
   const pb::Empty request;
@@ -33,9 +32,8 @@ Task<pb::CapacityReport> MeasureCapacity(Network& network, std::map<NodeId, doub
   bool is_retaining = true;
   for (auto next_status = statuses.begin(); const auto& [node, share] : shares) {
     const Result<pb::DataNodeStatus>& status = *next_status++;
-    if (!status.ok() || status->total_bytes() == 0) continue;
-    capacity =
-        std::min(capacity, scale_to_tier(status->total_bytes() - ComputeDiskReserve(status->total_bytes()), share));
+    if (!status.ok() || status->capacity_bytes() == 0) continue;
+    capacity = std::min(capacity, scale_to_tier(status->capacity_bytes(), share));
     stored_bytes += status->bytes_used() + status->residual_bytes();
     available_bytes += status->available_bytes();
     total_share += share;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/chunk_placement.h"
 #include "cluster/reachability.h"
 
 namespace firn::mover {

@@ -1,13 +1,20 @@
-// The planner only chooses sets of nodes. Data nodes and archive nodes compare their inventories with the set, move
+// The planner only chooses placements. Data nodes and archive nodes compare their inventories with them, move
 // what is misplaced, and report when they are done.
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include "cluster/chunk_placement.h"
 #include "cluster/placement.h"
+#include "meta/membership/group_balancer.h"
 #include "meta/membership/planner.h"
 
 namespace firn::meta {
 namespace {
+
+// A smaller change of a node's capacity is not worth a new placement, which makes all data nodes compare inventories.
+constexpr double kCapacityTolerance = 1.02;
+// Up to this many equal nodes, rendezvous hashing leaves the fullest within 6% of the mean.
+constexpr int kMaxHashedNodeCount = 16;
 
 // `present` with the live active nodes of `role`, and without its leaving nodes while `copy_count` others remain.
 std::vector<NodeId> ChooseNodes(const ClusterHealth& health, const pb::ClusterMap& map, Role role, const auto& present,
@@ -77,14 +84,67 @@ void RecordRetention(const ClusterHealth& health, pb::ClusterMap& map) {
   }
 }
 
+// As each of `nodes` reports it or `present` has recorded it, or else 0.
+std::vector<uint64_t> ListCapacities(const ClusterHealth& health, const pb::NodeSet& present,
+                                     const std::vector<NodeId>& nodes) {
+  std::vector<uint64_t> capacities;
+  for (const NodeId node : nodes) {
+    const pb::Heartbeat* heartbeat = health.FindHeartbeat(node);
+    const auto index = static_cast<int>(std::ranges::find(present.nodes(), node) - present.nodes().begin());
+    const uint64_t recorded_capacity = index < present.capacities_size() ? present.capacities(index) : 0;
+    const bool has_reported = heartbeat != nullptr && heartbeat->capacity_bytes() != 0;
+    capacities.push_back(has_reported ? heartbeat->capacity_bytes() : recorded_capacity);
+  }
+  return capacities;
+}
+
+// Whether `present`, whose nodes now have `capacities`, should be balanced again.
+bool IsOutdated(const pb::NodeSet& present, const std::vector<uint64_t>& capacities) {
+  if (std::ranges::min(capacities) == 0) return false;
+  if (present.capacities().empty() && present.nodes_size() > kMaxHashedNodeCount) return true;
+  std::vector<double> ratios;
+  for (int index = 0; const uint64_t capacity : capacities) {
+    const uint64_t recorded_capacity = present.capacities().empty() ? 1 : present.capacities(index++);
+    ratios.push_back(static_cast<double>(capacity) / static_cast<double>(recorded_capacity));
+  }
+  return std::ranges::max(ratios) > kCapacityTolerance * std::ranges::min(ratios);
+}
+
+// The placement on `nodes` that should follow the newest one of `map`, if that must change.
+std::optional<pb::NodeSet> PlanPlacement(const ClusterHealth& health, const pb::ClusterMap& map,
+                                         const std::vector<NodeId>& nodes) {
+  const pb::NodeSet& present = *map.chunk_placements().rbegin();
+  const bool has_same_nodes = std::ranges::equal(nodes, present.nodes());
+  pb::NodeSet placement;
+  placement.mutable_nodes()->Assign(nodes.begin(), nodes.end());
+  if (GetFeatureLevel(map) < kDataDisksLevel || nodes.size() <= kReplicaCount)
+    return has_same_nodes ? std::nullopt : std::optional(placement);
+  const std::vector<uint64_t> capacities = ListCapacities(health, present, nodes);
+  if (has_same_nodes && !IsOutdated(present, capacities)) return std::nullopt;
+  // Hashing has given a node of unknown capacity as much as the largest one.
+  const uint64_t default_capacity = std::max<uint64_t>(std::ranges::max(capacities), 1);
+  for (const uint64_t capacity : capacities) placement.add_capacities(capacity == 0 ? default_capacity : capacity);
+  BalanceGroups(map, placement);
+  return placement;
+}
+
 void PlanChunks(const ClusterHealth& health, pb::ClusterMap& map) {
   auto& placements = *map.mutable_chunk_placements();
-  const auto& present = placements.rbegin()->nodes();
-  const std::vector<NodeId> nodes = ChooseNodes(health, map, kDataRole, present, kReplicaCount);
-  if (!std::ranges::equal(nodes, present)) {
+  pb::NodeSet& present = *placements.rbegin();
+  // A node that has no disk yet is no spare.
+  ClusterHealth usable = health;
+  std::erase_if(usable.heartbeats, [&](const auto& entry) {
+    return GetFeatureLevel(map) >= kDataDisksLevel && entry.second->capacity_bytes() == 0 &&
+           !Contains(present.nodes(), entry.first);
+  });
+  const std::vector<NodeId> nodes = ChooseNodes(usable, map, kDataRole, present.nodes(), kReplicaCount);
+  if (std::optional<pb::NodeSet> placement = PlanPlacement(health, map, nodes)) {
+    if (std::ranges::equal(nodes, present.nodes()) && std::ranges::equal(placement->replicas(), present.replicas())) {
+      present = *std::move(placement);
+      return;
+    }
     spdlog::info("chunks are placed on nodes {}", fmt::join(nodes, ", "));
-    placements.Add()->mutable_nodes()->Assign(nodes.begin(), nodes.end());
-    map.set_chunk_placement_version(map.version());
+    AppendPlacement(map, *std::move(placement));
   } else if (std::ranges::none_of(nodes, [&](NodeId node) { return health.dead_nodes.contains(node); }) &&
              std::ranges::all_of(placements, [&](const pb::NodeSet& placement) {
                return HaveSettled(health, placement.nodes(), map.chunk_placement_version()) &&

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include "archive/archive_methods.h"
+#include "cluster/chunk_placement.h"
 #include "cluster/cluster_map.h"
 #include "cluster/meta_methods.h"
 #include "cluster/placement.h"

@@ -1,3 +1,4 @@
+#include "cluster/chunk_placement.h"
 #include "data/replica_writer.h"
 #include "unit/data/data_cluster.h"
 

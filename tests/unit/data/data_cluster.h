@@ -5,6 +5,7 @@
 #include <set>
 #include <vector>
 
+#include "cluster/chunk_placement.h"
 #include "cluster/cluster_map.h"
 #include "cluster/meta_methods.h"
 #include "data/chunk_client.h"

@@ -1,4 +1,5 @@
 // Writes and reads while two of a chunk's replicas are down.
+#include "cluster/chunk_placement.h"
 #include "unit/data/data_cluster.h"
 
 namespace firn {

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "cluster/chunk_placement.h"
 #include "cluster/placement.h"
 #include "meta/membership/operator_changes.h"
 #include "sim/runtime/world.h"
