@@ -14,6 +14,8 @@ void AddCertificatesCommand(CLI::App& app, ExitStatus& exit_status);
 void AddCompletionCommand(CLI::App& app, ExitStatus& exit_status);
 void AddHsmCommand(CLI::App& app, ExitStatus& exit_status);
 void AddRemoveCommand(CLI::App& app, ExitStatus& exit_status);
+void AddFindCommand(CLI::App& app, ExitStatus& exit_status);
+void AddDuCommand(CLI::App& app, ExitStatus& exit_status);
 void AddPathCommand(CLI::App& app, ExitStatus& exit_status);
 void AddDirectoryCommand(CLI::App& app, ExitStatus& exit_status);
 void AddUndeleteCommand(CLI::App& app, ExitStatus& exit_status);

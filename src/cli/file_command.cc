@@ -32,8 +32,11 @@ Status ExplainForeignRemoval(const std::string& path, const Status& error) {
 }  // namespace
 
 FileCommand::FileCommand(pb::FileJobOptions options, std::vector<std::string> paths, Printer print)
-    : paths_(std::move(paths)), print_(std::move(print)), progress_bar_(!print_), is_resolved_(paths_.size()) {
-  options.set_count_total(progress_bar_.IsEnabled() && options.is_recursive() && !options.has_undelete());
+    : paths_(std::move(paths)),
+      print_(std::move(print)),
+      progress_bar_(!print_ || options.has_query()),
+      is_resolved_(paths_.size()) {
+  options.set_count_total(progress_bar_.IsEnabled() && !print_ && options.is_recursive() && !options.has_undelete());
   *options_.mutable_files() = std::move(options);
 }
 
@@ -245,6 +248,7 @@ void FileCommand::HandleEvent(const pb::FileEvent& event) {
   } else if (event.has_is_symlink()) {
     QueueResolvedPath(event.target_index(), Status(pb::INVALID_ARGUMENT, "Not a regular file"));
   } else if (options_.files().is_recursive() || event.has_deleted()) {
+    if (is_output_terminal_) progress_bar_.Erase();
     print_(GetDisplayPath(event), event);
   } else {
     deferred_events_.emplace(event.target_index(), event);
@@ -265,6 +269,7 @@ void FileCommand::ReportFailure(const std::string& path, const Status& error) {
 }
 
 void FileCommand::UpdateProgressBar() {
+  std::cout.flush();
   const pb::JobProgress progress = GetProgress();
   progress_bar_.Update(progress.done_count() + failure_count_,
                        options_.files().is_recursive() ? progress.total_count() : paths_.size());

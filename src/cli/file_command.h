@@ -1,5 +1,7 @@
 #pragma once
 
+#include <unistd.h>
+
 #include <functional>
 #include <map>
 #include <set>
@@ -19,7 +21,7 @@ namespace firn {
 // never opened, and the caller's permissions are checked on the way.
 class FileCommand {
  public:
-  // Receives the events `state`, `would_remove` and `deleted`. Without recursion they come in the order of the paths.
+  // Receives the events that are results, such as `state`. Without recursion they come in the order of the paths.
   using Printer = std::function<void(const std::string& path, const pb::FileEvent& event)>;
 
   FileCommand(pb::FileJobOptions options, std::vector<std::string> paths, Printer print = {});
@@ -64,6 +66,7 @@ class FileCommand {
   std::vector<std::string> paths_;
   Printer print_;
   ProgressBar progress_bar_;
+  bool is_output_terminal_ = isatty(STDOUT_FILENO) == 1;
 
   std::map<std::string, Targets> queued_targets_;  // By directory, so that each is opened once.
   std::vector<bool> is_resolved_;                  // By path: it has been queued under its canonical name.

@@ -33,6 +33,7 @@ class CountOperation : public FileOperation {
 
 std::unique_ptr<FileOperation> CreateOperation(JobContext& context) {
   if (context.options.has_remove()) return CreateRemoveOperation(context);
+  if (context.options.has_query()) return CreateQueryOperation(context);
   if (context.options.has_splits_directories()) return CreateDirectoryOperation(context);
   return context.options.has_hsm() ? CreateHsmOperation(context) : CreateStateOperation(context);
 }

@@ -7,6 +7,7 @@
 
 #include "client/client.h"
 #include "control/job_output.h"
+#include "control/task_slots.h"
 
 namespace firn {
 
@@ -19,6 +20,13 @@ struct JobContext {
     event.mutable_is_mount_point();
     output.AddFileEvent(path, std::move(event));
     return true;
+  }
+
+  // Whether a directory at `depth` below its target may be entered. If not, tells the command.
+  bool CheckDepth(const TargetPath& path, int depth) const {
+    if (depth <= kMaxWalkDepth) return true;
+    output.AddError(path, pb::NAME_TOO_LONG, fmt::format("More than {} levels of directories", kMaxWalkDepth));
+    return false;
   }
 
   Client& client;
@@ -43,6 +51,9 @@ class FileOperation {
 
   virtual Client::Listing GetListing() const { return Client::Listing::kNames; }
 
+  // Whether VisitFiles takes over the trees of the directories that it gets.
+  virtual bool VisitsWholeTrees() const { return false; }
+
   // `files` are entries of `parent` other than directories, unless the job includes those. Returns false if it has
   // reported an error.
   virtual Task<bool> VisitFiles(Fid parent, std::vector<WalkEntry> files) = 0;
@@ -65,5 +76,6 @@ std::unique_ptr<FileOperation> CreateRemoveOperation(JobContext& context);
 std::unique_ptr<FileOperation> CreateHsmOperation(JobContext& context);
 std::unique_ptr<FileOperation> CreateStateOperation(JobContext& context);
 std::unique_ptr<FileOperation> CreateDirectoryOperation(JobContext& context);
+std::unique_ptr<FileOperation> CreateQueryOperation(JobContext& context);
 
 }  // namespace firn

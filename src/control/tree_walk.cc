@@ -84,7 +84,7 @@ Task<> TreeWalk::VisitEntries(Fid parent, std::vector<WalkEntry> entries, int de
   }
   entries = std::vector<WalkEntry>();
   if (context_.options.includes_directories()) files.insert(files.end(), directories.begin(), directories.end());
-  if (!context_.options.is_recursive()) directories.clear();
+  if (!context_.options.is_recursive() || operation_.VisitsWholeTrees()) directories.clear();
   if (!files.empty()) {
     co_await group.file_tasks.WaitUntilAtMost(kMaxPagesInFlight - 1);
     co_await slots_.RunConcurrentlyIfPossible(group.file_tasks, VisitFiles(parent, std::move(files), group));
@@ -100,9 +100,7 @@ Task<> TreeWalk::VisitFiles(Fid parent, std::vector<WalkEntry> files, VisitGroup
 }
 
 Task<> TreeWalk::VisitDirectory(Fid parent, WalkEntry directory, int depth, VisitGroup& group) {
-  if (depth > kMaxWalkDepth) {
-    context_.output.AddError(directory.path, pb::NAME_TOO_LONG,
-                             fmt::format("More than {} levels of directories", kMaxWalkDepth));
+  if (!context_.CheckDepth(directory.path, depth)) {
     group.has_failed = true;
     co_return;
   }

@@ -31,28 +31,33 @@ void DescribeAction(const pb::Action& action, uint64_t now_ms, pb::HsmFileStatus
 
 pb::HsmFileStatus DescribeFile(const ShardState& state, const ActionIndex& index, Fid fid,
                                bool includes_object = false) {
-  pb::HsmFileStatus status;
-  status.set_fid(fid);
   const std::optional<pb::Inode> inode = state.GetInode(fid);
-  if (!inode) return status;
-  const uint64_t now_ms = ToEpochMilliseconds(GetWallTime());
-  status.set_flags(inode->hsm_flags());
-  status.set_pinned_size(GetPinnedSize(*inode));
-  status.set_last_use_time_s(GetLastUseSeconds(*inode));
-  if (includes_object && inode->released_length() != 0) *status.mutable_object() = inode->hsm().object();
-  if (GetPinEnd(*inode) > now_ms) status.set_pin_end_ms(GetPinEnd(*inode));
-  for (const pb::Pin& pin : inode->tiering().pins()) {
-    if (pin.end_ms() > now_ms) (*status.mutable_pin_end_ms_by_uid())[pin.uid()] = pin.end_ms();
-  }
-  status.set_error(GetLastFailure(*inode));
-  if (inode->attributes().action() == pb::ACTION_NONE) return status;
-  DescribeAction(GetAction(state, fid).value_or(pb::Action()), now_ms, status);
-  status.set_is_waiting_for_space(index.IsWaitingForSpace(fid));
-  *status.mutable_name_hint() = inode->tiering().name_hint();
+  pb::HsmFileStatus status = inode ? DescribeInode(state, index, *inode) : pb::HsmFileStatus();
+  status.set_fid(fid);
+  if (includes_object && inode && inode->released_length() != 0) *status.mutable_object() = inode->hsm().object();
   return status;
 }
 
 }  // namespace
+
+pb::HsmFileStatus DescribeInode(const ShardState& state, const ActionIndex& index, const pb::Inode& inode) {
+  const Fid fid = inode.attributes().fid();
+  pb::HsmFileStatus status;
+  const uint64_t now_ms = ToEpochMilliseconds(GetWallTime());
+  status.set_flags(inode.hsm_flags());
+  status.set_pinned_size(GetPinnedSize(inode));
+  status.set_last_use_time_s(GetLastUseSeconds(inode));
+  if (GetPinEnd(inode) > now_ms) status.set_pin_end_ms(GetPinEnd(inode));
+  for (const pb::Pin& pin : inode.tiering().pins()) {
+    if (pin.end_ms() > now_ms) (*status.mutable_pin_end_ms_by_uid())[pin.uid()] = pin.end_ms();
+  }
+  status.set_error(GetLastFailure(inode));
+  if (inode.attributes().action() == pb::ACTION_NONE) return status;
+  DescribeAction(GetAction(state, fid).value_or(pb::Action()), now_ms, status);
+  status.set_is_waiting_for_space(index.IsWaitingForSpace(fid));
+  *status.mutable_name_hint() = inode.tiering().name_hint();
+  return status;
+}
 
 void ReportOldestWait(const ShardState& state, const ActionIndex& index, pb::ShardStatus& status) {
   for (const bool has_blocked_reader : {false, true}) {

@@ -6,6 +6,9 @@
 
 namespace firn::meta::hsm {
 
+// Leaves `fid` and `object` unset.
+pb::HsmFileStatus DescribeInode(const ShardState& state, const ActionIndex& index, const pb::Inode& inode);
+
 // Answers GetHsmStatus. What it reports is covered by no lease, so that a claim revokes nothing.
 Task<Result<pb::GetHsmStatusResponse>> GetHsmStatus(LeaderContext& context, const ActionIndex& index,
                                                     const pb::GetHsmStatusRequest& request);

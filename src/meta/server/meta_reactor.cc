@@ -2,6 +2,7 @@
 
 #include "cluster/map_methods.h"
 #include "cluster/meta_methods.h"
+#include "cluster/query_methods.h"
 #include "cluster/quota_methods.h"
 #include "cluster/reclamation_methods.h"
 #include "cluster/session_report.h"
@@ -163,6 +164,7 @@ void MetaReactor::RegisterMethods() {
   inspection.Register(methods::kListClients, &InspectionService::ListClients);
   inspection.Register(methods::kScanShard, &InspectionService::ScanShard);
   inspection.Register(methods::kGetLayout, &InspectionService::GetLayout);
+  MakeDispatcher<QueryService>(&Leader::queries).Register(methods::kRunQuery, &QueryService::RunQuery);
 
   auto usage = MakeDispatcher<quota::UsageService>(&Leader::usage);
   usage.Register(methods::kListUsage, &quota::UsageService::ListUsage);

@@ -20,6 +20,8 @@ class ReadService {
   Task<Result<pb::ReadDirectoryResponse>> ReadDirectory(const CallContext& context,
                                                         const pb::ReadDirectoryRequest& request);
 
+  void ApplyPendingAccess(pb::Attributes& attributes) const { accesses_.ApplyPendingAccess(attributes); }
+
  private:
   // What a response depends on, and what may be granted with it.
   struct ReadSet {

@@ -19,6 +19,7 @@
 #include "meta/server/parent_recorder.h"
 #include "meta/server/policy_time_corrector.h"
 #include "meta/server/project_propagator.h"
+#include "meta/server/query_service.h"
 #include "meta/server/read_service.h"
 #include "meta/server/reclamation_service.h"
 #include "meta/server/recovery_service.h"
@@ -56,6 +57,7 @@ struct Leader {
   quota::UsageAggregator usage_aggregator{core};
   ProjectPropagator projects{core};
   InspectionService inspection{core, *coordinator, tiering};
+  QueryService queries{core, reads, *coordinator};
   BackupService backups{core};
   RecoveryService recovery{core, history};
   TaskScope request_tasks;

@@ -177,8 +177,11 @@ std::shared_ptr<const pb::Inode> ShardState::GetSharedInode(Fid fid) const {
 
 std::optional<pb::Inode> ShardState::LoadInode(Fid fid) const {
   const std::optional<std::string> value = Get(MakeKey(Table::kInode, fid));
-  if (!value) return std::nullopt;
-  pb::Inode inode = DecodeInode(*value);
+  return value ? std::optional(DecodeStoredInode(fid, *value)) : std::nullopt;
+}
+
+pb::Inode ShardState::DecodeStoredInode(Fid fid, std::string_view value) const {
+  pb::Inode inode = DecodeInode(value);
   SetUnstoredAttributes(header_, fid, inode);
   return inode;
 }

@@ -86,6 +86,7 @@ class ShardState {
   }
 
   std::optional<pb::Inode> GetInode(Fid fid) const;
+  pb::Inode DecodeStoredInode(Fid fid, std::string_view value) const;
   // For an inode that is only read, or is about to be read again: it stays decoded. Returns null if it does not exist.
   std::shared_ptr<const pb::Inode> GetSharedInode(Fid fid) const;
   // Derives is_archived and is_dirty, the usage, and the leases that the change invalidates.
