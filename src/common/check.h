@@ -18,10 +18,9 @@ void SetAbortHook(AbortHook hook);
 }  // namespace firn
 
 // Asserts an invariant in every build type. Optional further arguments are a format string and its values.
-#define FIRN_CHECK(condition, ...)                                                            \
-  do {                                                                                        \
-    if (!(condition)) [[unlikely]] {                                                          \
-      ::firn::AbortProcess(std::string("check failed: " #condition)                           \
-                               __VA_OPT__(.append(": ").append(::fmt::format(__VA_ARGS__)))); \
-    }                                                                                         \
+#define FIRN_CHECK(condition, ...)                                                                     \
+  do {                                                                                                 \
+    if (!(condition)) [[unlikely]] {                                                                   \
+      ::firn::AbortProcess("check failed: " #condition __VA_OPT__(": " + ::fmt::format(__VA_ARGS__))); \
+    }                                                                                                  \
   } while (false)

@@ -41,9 +41,19 @@ constexpr auto kErrnoMappings = std::to_array<ErrnoMapping>({
 
 }  // namespace
 
-std::string Status::ToString() const {
-  return message_.empty() ? pb::ErrorCode_Name(code_) : fmt::format("{}: {}", pb::ErrorCode_Name(code_), message_);
+Status::Status(ErrorCode code, std::string message, uint64_t detail)
+    : code_(code), description_(std::make_shared<Description>(std::move(message), detail)) {}
+
+const std::string& Status::message() const {
+  static const auto* const empty_message = new std::string;
+  return description_ ? description_->message : *empty_message;
 }
+
+std::string Status::ToString() const {
+  return message().empty() ? pb::ErrorCode_Name(code_) : fmt::format("{}: {}", pb::ErrorCode_Name(code_), message());
+}
+
+void internal::AbortAtMissingValue(const Status& status) { AbortProcess("check failed: ok(): " + status.ToString()); }
 
 int ToErrno(ErrorCode code) {
   const auto* mapping = std::ranges::find(kErrnoMappings, code, &ErrnoMapping::first);

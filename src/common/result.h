@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
 #include <utility>
@@ -16,28 +17,40 @@ using ErrorCode = pb::ErrorCode;
 class [[nodiscard]] Status {
  public:
   Status() = default;
+  Status(ErrorCode code) : code_(code) {}
   // `detail` is defined by the code; see proto/common.proto.
-  Status(ErrorCode code, std::string message = {}, uint64_t detail = 0)
-      : code_(code), detail_(detail), message_(std::move(message)) {}
+  Status(ErrorCode code, std::string message, uint64_t detail = 0);
 
   bool ok() const { return code_ == pb::OK; }
   ErrorCode code() const { return code_; }
-  uint64_t detail() const { return detail_; }
-  const std::string& message() const { return message_; }
+  uint64_t detail() const { return description_ ? description_->detail : 0; }
+  const std::string& message() const;
 
   std::string ToString() const;
 
  private:
+  // Separate, so that the code which moves and destroys each successful result is short.
+  struct Description {
+    std::string message;
+    uint64_t detail = 0;
+  };
+
   ErrorCode code_ = pb::OK;
-  uint64_t detail_ = 0;
-  std::string message_;
+  std::shared_ptr<const Description> description_;
 };
+
+namespace internal {
+
+[[noreturn]] void AbortAtMissingValue(const Status& status);
+
+}  // namespace internal
 
 // A value, or the error that prevented it.
 template <typename T>
 class [[nodiscard]] Result {
  public:
-  Result(T value) : value_(std::move(value)) {}
+  Result(const T& value) : value_(value) {}
+  Result(T&& value) : value_(std::move(value)) {}
   Result(Status status) : status_(std::move(status)) { FIRN_CHECK(!status_.ok()); }
   Result(ErrorCode code) : Result(Status(code)) {}
 
@@ -50,7 +63,7 @@ class [[nodiscard]] Result {
   T&& operator*() && { return std::move(*operator->()); }
   T* operator->() { return const_cast<T*>(std::as_const(*this).operator->()); }
   const T* operator->() const {
-    FIRN_CHECK(ok(), "{}", status_.ToString());
+    if (!ok()) internal::AbortAtMissingValue(status_);
     return &*value_;
   }
 

@@ -6,6 +6,8 @@
 #include <type_traits>
 #include <utility>
 
+#include "io/pooled_frame.h"
+
 namespace firn {
 
 template <typename T>
@@ -15,7 +17,8 @@ namespace internal {
 
 template <typename T>
 struct TaskValue {
-  void return_value(T result) { value.emplace(std::move(result)); }
+  void return_value(T&& result) { value.emplace(std::move(result)); }
+  void return_value(const T& result) { value.emplace(result); }
   std::optional<T> value;
 };
 
@@ -34,7 +37,7 @@ struct TaskValue<void> {
 template <typename T = void>
 class [[nodiscard]] Task {
  public:
-  struct promise_type : internal::TaskValue<T> {
+  struct promise_type : internal::TaskValue<T>, PooledFrame {
     struct FinalAwaiter : std::suspend_always {
       std::coroutine_handle<> await_suspend(std::coroutine_handle<promise_type> handle) noexcept {
         return handle.promise().continuation;

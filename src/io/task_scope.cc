@@ -4,12 +4,13 @@ namespace firn {
 
 // A coroutine that is listed in its scope from creation until its frame is destroyed.
 struct TaskScope::RootTask {
-  struct promise_type {
-    promise_type(TaskScope& owner, Task<>& /*task*/)
-        : scope(owner),
-          position(owner.tasks_.insert(owner.tasks_.end(), std::coroutine_handle<promise_type>::from_promise(*this))) {}
+  struct promise_type : PooledFrame {
+    promise_type(TaskScope& owner, Task<>& /*task*/) : scope(owner) {
+      entry.handle = std::coroutine_handle<promise_type>::from_promise(*this);
+      scope.tasks_.push_back(entry);
+    }
     ~promise_type() {
-      scope.tasks_.erase(position);
+      scope.tasks_.erase(scope.tasks_.iterator_to(entry));
       scope.task_finished_.NotifyAll();
     }
 
@@ -20,7 +21,7 @@ struct TaskScope::RootTask {
     void unhandled_exception() { std::terminate(); }
 
     TaskScope& scope;
-    std::list<std::coroutine_handle<>>::iterator position;
+    Entry entry;
   };
 };
 
@@ -33,7 +34,7 @@ TaskScope::RootTask TaskScope::RunRoot(Task<> task) {
 void TaskScope::Spawn(Task<> task) { RunRoot(std::move(task)); }
 
 void TaskScope::CancelAll() {
-  while (!tasks_.empty()) tasks_.back().destroy();
+  while (!tasks_.empty()) tasks_.back().handle.destroy();
 }
 
 Task<> TaskScope::WaitUntilAtMost(size_t count) {

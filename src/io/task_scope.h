@@ -2,9 +2,10 @@
 
 #include <coroutine>
 #include <cstddef>
-#include <list>
 #include <optional>
 #include <vector>
+
+#include <boost/intrusive/list.hpp>
 
 #include "io/notifier.h"
 #include "io/task.h"
@@ -31,10 +32,14 @@ class TaskScope {
 
  private:
   struct RootTask;
+  struct Entry : boost::intrusive::list_base_hook<> {
+    std::coroutine_handle<> handle;
+  };
+
   RootTask RunRoot(Task<> task);
 
   Notifier task_finished_;
-  std::list<std::coroutine_handle<>> tasks_;
+  boost::intrusive::list<Entry> tasks_;
 };
 
 namespace internal {

@@ -43,21 +43,24 @@ Task<Result<Response>> CallNode(Network& network, Destination destination, Metho
                                 const std::type_identity_t<Request>& request, Duration timeout,
                                 Duration max_timeout = 0s) {
   const RequestTimer timer(network);
-  Future<Result<Response>> future;
+  // Shared, because the callback outlives a cancelled task.
+  struct Call {
+    Result<Response> result = Response();
+    Notifier completed;
+  };
+  const auto call = std::make_shared<Call>();
   network.Call(destination, method.id, request, {timeout, std::max(timeout, max_timeout), method.kind},
-               [future, name = method.name](Result<std::string_view> payload) {
-                 Response response;
+               [call, name = method.name](Result<std::string_view> payload) {
                  if (!payload.ok()) {
-                   future.Set(payload.status());
-                 } else if (response.ParseFromArray(payload->data(), static_cast<int>(payload->size()))) {
-                   future.Set(std::move(response));
-                 } else {
-                   future.Set(Status(pb::CORRUPTED, fmt::format("malformed response to {}", name)));
+                   call->result = payload.status();
+                 } else if (!call->result->ParseFromArray(payload->data(), static_cast<int>(payload->size()))) {
+                   call->result = Status(pb::CORRUPTED, fmt::format("malformed response to {}", name));
                  }
+                 call->completed.NotifyAll();
                });
-  Result<Response> result = co_await future.Take();
-  timer.RecordEnd(RequestObserver::Side::kCaller, method, result.code());
-  co_return result;
+  co_await call->completed.Wait();
+  timer.RecordEnd(RequestObserver::Side::kCaller, method, call->result.code());
+  co_return std::move(call->result);
 }
 
 }  // namespace firn

@@ -31,16 +31,16 @@ class RpcServer {
   // `handler` is callable as Task<Result<Response>>(const CallContext&, Request&). Both arguments outlive the task.
   template <typename Request, typename Response, typename Handler>
   void Register(Method<Request, Response> method, Handler handler) {
-    RegisterDecoder(method,
-                    [this, method, handler](const CallContext& context, Request request, Network::Responder responder) {
-                      tasks_.Spawn(RunHandler(method, handler, context, std::move(request), std::move(responder)));
-                    });
+    RegisterDecoder(
+        method, [this, method, handler](const CallContext& context, Request& request, Network::Responder responder) {
+          tasks_.Spawn(RunHandler(method, handler, context, std::move(request), std::move(responder)));
+        });
   }
 
   // For Network::Send. `handler` is callable as void(const CallContext&, Request&).
   template <typename Request, typename Response, typename Handler>
   void RegisterOneWay(Method<Request, Response> method, Handler handler) {
-    RegisterDecoder(method, [handler](const CallContext& context, Request request, Network::Responder /*responder*/) {
+    RegisterDecoder(method, [handler](const CallContext& context, Request& request, Network::Responder /*responder*/) {
       handler(context, request);
     });
   }
@@ -55,7 +55,7 @@ class RpcServer {
       if (const Status status = DecodeRequest(method, context, payload, request); !status.ok()) {
         responder(status, nullptr);
       } else {
-        consumer(context, std::move(request), std::move(responder));
+        consumer(context, request, std::move(responder));
       }
     });
   }
