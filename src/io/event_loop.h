@@ -33,11 +33,26 @@ class EventLoop {
   virtual WallTime GetWallTime() = 0;
   virtual uint64_t GetRandom() = 0;
 
+ protected:
+  // Makes the free function GetNow return `time` on this thread, until DiscardClockReading.
+  static void KeepClockReading(TimePoint time) { clock_reading = time; }
+
  private:
+  friend TimePoint GetNow();
+  friend void DiscardClockReading();
+
   static inline thread_local EventLoop* current = nullptr;
+  static inline thread_local TimePoint clock_reading;
 };
 
-inline TimePoint GetNow() { return EventLoop::GetCurrent().GetNow(); }
+// On a loop that keeps its clock reading, as in the simulator, the time may stand still during a callback. It is never
+// from before the start of that callback or the last DiscardClockReading.
+inline TimePoint GetNow() {
+  return EventLoop::clock_reading != TimePoint() ? EventLoop::clock_reading : EventLoop::GetCurrent().GetNow();
+}
+// Must follow each input and each call that may block inside a callback. A lease that is valid at GetNow has then been
+// valid after the arrival of the request that uses it.
+inline void DiscardClockReading() { EventLoop::clock_reading = {}; }
 inline WallTime GetWallTime() { return EventLoop::GetCurrent().GetWallTime(); }
 inline uint64_t GetRandom() { return EventLoop::GetCurrent().GetRandom(); }
 

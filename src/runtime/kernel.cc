@@ -15,6 +15,7 @@
 #include <absl/strings/numbers.h>
 #include <fmt/core.h>
 
+#include "io/event_loop.h"
 #include "runtime/local_file.h"
 
 namespace firn {
@@ -43,6 +44,7 @@ void SetKernel(Kernel& kernel) { GetKernelPointer() = &kernel; }
 
 // Not writev(3): a part may be null, which the sanitizers' wrapper would report.
 ssize_t Kernel::WriteMessage(int device, std::span<const iovec> parts) {
+  DiscardClockReading();
   return syscall(SYS_writev, device, parts.data(), parts.size());
 }
 

@@ -67,6 +67,7 @@ void OutputThread::Wake() {
 
 void OutputThread::WaitUntilCompleted(uint64_t count) const {
   while (completed_count_ < count) sched_yield();
+  DiscardClockReading();
 }
 
 void OutputThread::RunJobs() {

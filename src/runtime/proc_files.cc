@@ -14,6 +14,7 @@
 #include <absl/strings/str_split.h>
 #include <fmt/core.h>
 
+#include "io/event_loop.h"
 #include "runtime/kernel.h"
 #include "runtime/local_file.h"
 
@@ -30,15 +31,16 @@ constexpr size_t kStartTimeIndex = 19;
 constexpr std::array<std::string_view, 4> kCountedNames = {"syscall", "stack", "status", "other"};
 std::array<std::atomic<uint64_t>, kCountedNames.size()> read_counts;
 
-void CountRead(std::string_view name) {
+void RecordRead(std::string_view name) {
   const auto index = std::ranges::find(kCountedNames.begin(), kCountedNames.end() - 1, name) - kCountedNames.begin();
   read_counts[index].fetch_add(1, std::memory_order_relaxed);
+  DiscardClockReading();
 }
 
 }  // namespace
 
 std::string ReadProcFile(pid_t thread, std::string_view name) {
-  CountRead(name);
+  RecordRead(name);
   return GetKernel().ReadThreadFile(thread, name);
 }
 
@@ -51,7 +53,7 @@ std::string ReadProcFile(pid_t thread, std::string_view name, UniqueDescriptor& 
     size = read_text();
   }
   if (size < 0) return ReadProcFile(thread, name);
-  CountRead(name);
+  RecordRead(name);
   return {buffer.data(), static_cast<size_t>(size)};
 }
 

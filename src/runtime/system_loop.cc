@@ -28,6 +28,12 @@ UniqueDescriptor CheckDescriptor(int descriptor, std::string_view call) {
   return UniqueDescriptor(descriptor);
 }
 
+void RunCallback(auto&& callback) {
+  DiscardClockReading();
+  callback();
+  DiscardClockReading();
+}
+
 std::mt19937_64 CreateRandomGenerator() {
   std::random_device device;
   std::seed_seq seed{device(), device(), device(), device(), device(), device(), device(), device()};
@@ -54,7 +60,8 @@ void LoopInbox::Post(Function<void()> callback) {
 }
 
 SystemLoop::SystemLoop(LoopOptions options)
-    : poller_(options.max_poll_duration),
+    : keeps_clock_reading_(options.keeps_clock_reading),
+      poller_(options.max_poll_duration),
       epoll_(CheckDescriptor(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")),
       alarm_(CheckDescriptor(timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC | TFD_NONBLOCK), "timerfd_create")),
       random_(CreateRandomGenerator()) {
@@ -79,6 +86,7 @@ SystemLoop::~SystemLoop() {
     std::exchange(posted_when_idle_, {});
     while (timers_.GetSize() > 0) timers_.TakeNext();
   }
+  DiscardClockReading();
   thread_loop = nullptr;
   SetCurrent(nullptr);
 }
@@ -95,7 +103,7 @@ void SystemLoop::Run() {
     const int event_count = HasQueuedCallbacks() ? ReadEvents(events, 0) : WaitForWork(events);
     for (const epoll_event& event : std::span(events).first(event_count)) {
       const auto index = static_cast<size_t>(event.data.fd);
-      if (index < watches_.size() && watches_[index] != nullptr) watches_[index]->callback_();
+      if (index < watches_.size() && watches_[index] != nullptr) RunCallback(watches_[index]->callback_);
     }
     RunExpiredTimers();
   }
@@ -124,7 +132,11 @@ EventLoop::TimerId SystemLoop::StartTimer(TimePoint deadline, Function<void()> c
 
 void SystemLoop::CancelTimer(TimerId id) { timers_.Cancel(id); }
 
-TimePoint SystemLoop::GetNow() { return ReadMonotonicClock(); }
+TimePoint SystemLoop::GetNow() {
+  const TimePoint now = ReadMonotonicClock();
+  if (keeps_clock_reading_) KeepClockReading(now);
+  return now;
+}
 
 WallTime SystemLoop::GetWallTime() { return Duration(std::chrono::system_clock::now().time_since_epoch()).count(); }
 
@@ -136,22 +148,22 @@ bool SystemLoop::HasQueuedCallbacks() const {
 
 void SystemLoop::RunQueuedCallbacks() {
   if (!HasQueuedCallbacks()) return;
-  const TimePoint slice_end = GetNow() + kCallbackTimeSlice;
+  const TimePoint slice_end = ReadMonotonicClock() + kCallbackTimeSlice;
   bool is_slice_over = false;
   while (!is_slice_over && HasQueuedCallbacks()) {
     CollectInbox();
     RunPostedCallbacks();
-    is_slice_over = GetNow() >= slice_end;
+    is_slice_over = ReadMonotonicClock() >= slice_end;
     if (posted_.empty() || is_slice_over) RunIdleCallbacks();
   }
 }
 
 void SystemLoop::RunPostedCallbacks() {
   if (running_.empty()) running_.swap(posted_);
-  const TimePoint round_end = GetNow() + kMaxRoundDuration;
+  const TimePoint round_end = ReadMonotonicClock() + kMaxRoundDuration;
   while (running_index_ < running_.size()) {
-    std::exchange(running_[running_index_++], nullptr)();
-    if (running_index_ % kCallbacksPerClockReading == 0 && GetNow() >= round_end) return;
+    RunCallback(std::exchange(running_[running_index_++], nullptr));
+    if (running_index_ % kCallbacksPerClockReading == 0 && ReadMonotonicClock() >= round_end) return;
   }
   running_.clear();
   running_index_ = 0;
@@ -159,7 +171,7 @@ void SystemLoop::RunPostedCallbacks() {
 
 void SystemLoop::RunIdleCallbacks() {
   running_when_idle_.swap(posted_when_idle_);
-  for (Function<void()>& callback : running_when_idle_) std::exchange(callback, nullptr)();
+  for (Function<void()>& callback : running_when_idle_) RunCallback(std::exchange(callback, nullptr));
   running_when_idle_.clear();
 }
 
@@ -172,9 +184,10 @@ void SystemLoop::CollectInbox() {
 }
 
 void SystemLoop::RunExpiredTimers() {
-  const TimePoint now = GetNow();
+  const TimePoint now = ReadMonotonicClock();
   // The count bounds the loop if a callback starts a timer that has already expired.
-  for (size_t count = timers_.GetSize(); count > 0 && timers_.GetNextDeadline() <= now; --count) timers_.TakeNext()();
+  for (size_t count = timers_.GetSize(); count > 0 && timers_.GetNextDeadline() <= now; --count)
+    RunCallback(timers_.TakeNext());
 }
 
 int SystemLoop::WaitForWork(std::span<epoll_event> events) {
@@ -182,14 +195,14 @@ int SystemLoop::WaitForWork(std::span<epoll_event> events) {
   poller_.Wait(
       [&] {
         event_count = ReadEvents(events, 0);
-        return event_count > 0 || inbox_->has_callbacks_ || timers_.GetNextDeadline() <= GetNow();
+        return event_count > 0 || inbox_->has_callbacks_ || timers_.GetNextDeadline() <= ReadMonotonicClock();
       },
       [&] { event_count = SleepUntilWoken(events); });
   return event_count;
 }
 
 int SystemLoop::SleepUntilWoken(std::span<epoll_event> events) {
-  const TimePoint now = GetNow();
+  const TimePoint now = ReadMonotonicClock();
   const TimePoint deadline = timers_.GetNextDeadline();
   if (deadline <= now) return ReadEvents(events, 0);
 

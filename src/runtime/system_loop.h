@@ -25,6 +25,11 @@ struct LoopOptions {
   // default is 500 us, or FIRN_POLL_MICROSECONDS from the environment. See journal/short-commit.md.
   Duration max_poll_duration = GetDefaultPollDuration();
 
+  // GetNow reads the clock about once for each callback, which saves a mount 5% of its user time. Off, because servers
+  // measure blocking calls with it. Turn it on for a loop that calls DiscardClockReading after all of those; see
+  // journal/request-cost.md.
+  bool keeps_clock_reading = false;
+
   static Duration GetDefaultPollDuration();
 };
 
@@ -94,6 +99,7 @@ class SystemLoop final : public EventLoop {
   int ReadEvents(std::span<epoll_event> events, int timeout_milliseconds);
   void ControlEpoll(int operation, int descriptor, uint32_t events);
 
+  const bool keeps_clock_reading_;
   AdaptivePoller poller_;
   UniqueDescriptor epoll_;
   UniqueDescriptor alarm_;

@@ -87,6 +87,7 @@ int TlsStream::WriteCiphertext(BIO* bio, const char* input, int size) {
 Result<size_t> TlsStream::Receive(FunctionRef<Status(std::string_view)> consumer) {
   thread_local std::vector<char> ciphertext(kReceiveBufferSize);
   const ssize_t size = recv(socket_.Get(), ciphertext.data(), ciphertext.size(), 0);
+  DiscardClockReading();
   if (size < 0 && IsTransient(errno)) return size_t{0};
   if (size < 0) return MakeErrnoStatus(errno, "cannot receive");
   if (size == 0) return Status(pb::IO_ERROR, "the peer closed the connection");

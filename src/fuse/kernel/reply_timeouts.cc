@@ -10,6 +10,7 @@
 #include <ctime>
 
 #include "client/types.h"
+#include "io/event_loop.h"
 #include "runtime/adaptive_poller.h"
 
 namespace firn {
@@ -104,7 +105,10 @@ class ThreadTimer {
 
 }  // namespace
 
-TimedReply::TimedReply(Format format) { current_reply = {format, ReadMonotonicClock() + kMaxWriteDelay}; }
+TimedReply::TimedReply(Format format) {
+  current_reply = {format, ReadMonotonicClock() + kMaxWriteDelay};
+  DiscardClockReading();  // The timeouts must not be computed for an earlier time.
+}
 
 TimedReply::~TimedReply() { current_reply.reset(); }
 

@@ -47,6 +47,32 @@ TEST(CallbackBacklogTest, KeepsItsOrderAndLetsTimersRun) {
   EXPECT_LT(run_count_at_timer, 100);
 }
 
+TEST(ClockReadingTest, LastsUntilItIsDiscardedOrItsCallbackEnds) {
+  SystemLoop loop({.keeps_clock_reading = true});
+  std::vector<TimePoint> times;
+  const auto record_time = [&] {
+    times.push_back(GetNow());
+    std::this_thread::sleep_for(1us);
+  };
+  record_time();
+  loop.Post([&] {
+    record_time();
+    record_time();
+    DiscardClockReading();
+    record_time();
+  });
+  loop.Post(record_time);
+  loop.StartTimer(GetNow(), [&] {
+    record_time();
+    loop.Stop();
+  });
+  loop.Run();
+  ASSERT_EQ(times.size(), 6);
+  EXPECT_EQ(times[1], times[2]);
+  times.erase(times.begin() + 2);
+  EXPECT_EQ(std::ranges::adjacent_find(times, std::greater_equal()), times.end());
+}
+
 TEST(TimerQueueTest, MatchesAnOrderedMap) {
   std::mt19937_64 random(1);
   TimerQueue queue;
