@@ -49,7 +49,10 @@ void AddMetrics(const std::string& address, Costs& costs) {
   std::istringstream stream(FetchMetrics(address));
   for (std::string line; std::getline(stream, line);) {
     const auto get_value = [&] { return std::stod(line.substr(line.rfind(' '))); };
-    if (line.starts_with("firn_fuse_requests_total{")) costs.fuse_requests[GetLabel(line, "opcode")] += get_value();
+    if (line.starts_with("firn_fuse_requests_total{")) {
+      const bool is_cached = line.find("served_by=") != std::string::npos && GetLabel(line, "served_by") != "handler";
+      costs.fuse_requests[GetLabel(line, "opcode") + (is_cached ? "(cached)" : "")] += get_value();
+    }
     if (line.find("side=\"server\"") == std::string::npos) continue;
     if (line.starts_with("firn_rpc_duration_seconds_count{")) costs.rpcs[GetLabel(line, "method")] += get_value();
     if (line.starts_with("firn_rpc_duration_seconds_sum{")) costs.rpc_us[GetLabel(line, "method")] += get_value() * 1e6;

@@ -15,7 +15,7 @@ from processes import read_process_records
 CPU_FIELDS = ("user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal")
 TICK_SECONDS = 1 / os.sysconf("SC_CLK_TCK")
 RPC_PATTERN = re.compile(r'^firn_rpc_duration_seconds_(count|sum)\{.*method="(\w+)".*side="(\w+)".*\} (\S+)', re.M)
-FUSE_PATTERN = re.compile(r'^firn_fuse_requests_total\{opcode="(\w+)"\} (\S+)', re.M)
+FUSE_PATTERN = re.compile(r'^firn_fuse_requests_total\{opcode="(\w+)".*\} (\S+)', re.M)
 
 Counters = collections.defaultdict[str, float]
 

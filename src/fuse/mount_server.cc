@@ -39,6 +39,7 @@ Task<Status> MountServer::Run() {
   co_await stop_requested_.Take();
   const Status writeback = is_connected_ ? co_await dispatcher_.handlers->writes.WriteBackAllFiles() : Status();
   dispatcher_.handlers.reset();
+  GetReplyCache().Clear();
   ioctl_handler_.reset();
   const Status commit = co_await client_.CommitAllFiles();
   co_await client_.Shutdown();

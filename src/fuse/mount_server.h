@@ -51,6 +51,8 @@ class MountServer {
   MountServer(const MountServer&) = delete;
   ~MountServer();
 
+  // A request may be answered from this cache instead of by ServeRequest.
+  ReplyCache& GetReplyCache() { return kernel_cache_.GetReplyCache(); }
   void ServeRequest(const fuse_buf& buffer);
 
   // Run returns after these, and fails if it has to end without committing all writes. It needs further requests to be

@@ -18,19 +18,26 @@ constexpr char kOpcodeNames[] =
     "GETLK SETLK SETLKW ACCESS CREATE INTERRUPT BMAP DESTROY IOCTL POLL NOTIFY_REPLY BATCH_FORGET FALLOCATE "
     "READDIRPLUS RENAME2 LSEEK COPY_FILE_RANGE OTHER";
 
-std::array<std::atomic<uint64_t>, std::ranges::count(kOpcodeNames, ' ') + 1> request_counts;
+constexpr size_t kOpcodeCount = std::ranges::count(kOpcodeNames, ' ') + 1;
+constexpr std::array kServerNames = {"handler", "cache", "reader"};
+
+std::array<std::array<std::atomic<uint64_t>, kOpcodeCount>, kServerNames.size()> request_counts;
 
 }  // namespace
 
-void CountFuseRequest(uint32_t opcode) {
-  request_counts[std::min<size_t>(opcode, request_counts.size() - 1)].fetch_add(1, std::memory_order_relaxed);
+void CountFuseRequest(uint32_t opcode, RequestServer server) {
+  request_counts[static_cast<size_t>(server)][std::min<size_t>(opcode, kOpcodeCount - 1)].fetch_add(
+      1, std::memory_order_relaxed);
 }
 
-std::map<std::string, uint64_t> GetFuseRequestCounts() {
+std::map<std::pair<std::string, std::string>, uint64_t> GetFuseRequestCounts() {
   const std::vector<std::string> names = absl::StrSplit(kOpcodeNames, ' ');
-  std::map<std::string, uint64_t> counts;
-  for (size_t opcode = 0; opcode < request_counts.size(); ++opcode) {
-    if (const uint64_t count = request_counts[opcode]; count > 0) counts[names[opcode]] += count;
+  std::map<std::pair<std::string, std::string>, uint64_t> counts;
+  for (size_t server = 0; server < kServerNames.size(); ++server) {
+    for (size_t opcode = 0; opcode < kOpcodeCount; ++opcode) {
+      if (const uint64_t count = request_counts[server][opcode]; count > 0)
+        counts[{names[opcode], kServerNames[server]}] += count;
+    }
   }
   return counts;
 }

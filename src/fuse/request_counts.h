@@ -7,9 +7,11 @@
 
 namespace firn {
 
-void CountFuseRequest(uint32_t opcode);
+enum class RequestServer { kHandler, kCacheOnLoop, kCacheOnReader };
 
-// By the opcode's name. Opcodes that never arrived are absent.
-std::map<std::string, uint64_t> GetFuseRequestCounts();
+void CountFuseRequest(uint32_t opcode, RequestServer server = RequestServer::kHandler);
+
+// By the names of the opcode and the RequestServer. Counts of 0 are absent.
+std::map<std::pair<std::string, std::string>, uint64_t> GetFuseRequestCounts();
 
 }  // namespace firn

@@ -61,15 +61,14 @@ class ProcessMetrics final : public prometheus::Collectable {
 
 class FuseMetrics final : public prometheus::Collectable {
  public:
-  explicit FuseMetrics(std::function<std::map<std::string, uint64_t>()> get_counts)
-      : get_counts_(std::move(get_counts)) {}
+  explicit FuseMetrics(std::function<FuseRequestCounts()> get_counts) : get_counts_(std::move(get_counts)) {}
 
   std::vector<prometheus::MetricFamily> Collect() const override {
     prometheus::Registry registry;
     auto& family =
         prometheus::BuildCounter().Name("firn_fuse_requests_total").Help("Requests of the kernel").Register(registry);
-    for (const auto& [opcode, count] : get_counts_()) {
-      family.Add({{"opcode", opcode}}).Increment(static_cast<double>(count));
+    for (const auto& [labels, count] : get_counts_()) {
+      family.Add({{"opcode", labels.first}, {"served_by", labels.second}}).Increment(static_cast<double>(count));
     }
     auto& reads =
         prometheus::BuildCounter().Name("firn_proc_reads_total").Help("Inspections of callers").Register(registry);
@@ -79,7 +78,7 @@ class FuseMetrics final : public prometheus::Collectable {
   }
 
  private:
-  const std::function<std::map<std::string, uint64_t>()> get_counts_;
+  const std::function<FuseRequestCounts()> get_counts_;
 };
 
 }  // namespace
@@ -110,7 +109,7 @@ RequestObserver& MetricsExporter::AddLoop() {
   return *observers_.emplace_back(std::make_unique<RequestMetrics>(*registry_, observers_.size()));
 }
 
-void MetricsExporter::AddFuseRequests(std::function<std::map<std::string, uint64_t>()> get_counts) {
+void MetricsExporter::AddFuseRequests(std::function<FuseRequestCounts()> get_counts) {
   fuse_requests_ = std::make_shared<FuseMetrics>(std::move(get_counts));
   exposer_->RegisterCollectable(fuse_requests_);
 }

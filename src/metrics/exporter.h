@@ -17,6 +17,9 @@ class Registry;
 
 namespace firn {
 
+// By the opcode, and by the part of the mount that has served the requests.
+using FuseRequestCounts = std::map<std::pair<std::string, std::string>, uint64_t>;
+
 class CredentialStore;
 class ServerHost;
 
@@ -40,8 +43,8 @@ class MetricsExporter {
   // Exports the requests of all reactors and the server's status. `host` must outlive the exporter.
   void AddServer(ServerHost& host);
 
-  // Exports the counts by opcode that `get_counts` returns. It is called on the exporter's threads.
-  void AddFuseRequests(std::function<std::map<std::string, uint64_t>()> get_counts);
+  // Exports the counts that `get_counts` returns. It is called on the exporter's threads.
+  void AddFuseRequests(std::function<FuseRequestCounts()> get_counts);
 
  private:
   MetricsExporter() = default;

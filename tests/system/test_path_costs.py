@@ -1,7 +1,6 @@
 """The FUSE requests, RPCs and reads of /proc that path walks and permission checks cost."""
 
 import collections
-import contextlib
 import ctypes
 import itertools
 import os
@@ -14,7 +13,7 @@ from pathlib import Path
 import pytest
 
 from support.marks import requires_root
-from support.metrics import find_free_address, scrape_metrics
+from support.metered_mount import MeteredMount
 from support.users import GROUP_MEMBER, OWNER, User
 from support.waiting import wait_until
 
@@ -32,36 +31,6 @@ SHARD_SHIFT = 48
 PATH = "a/b/c/d/e/f/g/h"
 
 parametrize_kernel = pytest.mark.parametrize("invalidates_only_times", [True, False])
-
-
-class MeteredMount:
-    """Restarts the second mount of `cluster`, which thus has empty caches."""
-
-    def __init__(self, cluster, invalidates_only_times=True, **variables):
-        process, self.address = cluster.get_process("mount-1"), find_free_address()
-        cluster.kill(process)
-        variables |= {"FIRN_METRICS_ADDRESS": self.address, "FIRN_INVALIDATE_ONLY_TIMES": str(invalidates_only_times)}
-        cluster.start(process, env=os.environ | variables)
-        self.path = cluster.mounts[1]
-        self.keeps_permissions = "will cost two more requests" not in str(cluster.read_logs())
-        self.has_inner_root = f" /.firn-root {self.path} " in Path("/proc/self/mountinfo").read_text()
-
-    def read_counts(self):
-        """By opcode, by method and by file in /proc."""
-        pattern = (
-            r'firn_(fuse_requests_total|proc_reads_total|rpc_duration_seconds_count)\{.*(opcode|file|method)="(\w+)"'
-        )
-        counts = collections.Counter()
-        for series, value in scrape_metrics(self.address).items():
-            if match := re.match(pattern, series):
-                counts[match[3]] += value
-        return counts
-
-    @contextlib.contextmanager
-    def count_costs(self):
-        costs, start_counts = collections.Counter(), self.read_counts()
-        yield costs
-        costs.update(self.read_counts() - start_counts)
 
 
 def create_tree(mount_point, leaf_mode=0o775):

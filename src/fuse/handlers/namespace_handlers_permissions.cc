@@ -53,6 +53,7 @@ Task<Result<InodeInfo>> NamespaceHandlers::ReadAttributesOrReply(Request& reques
 // gets older times instead, and no timeout.
 Task<Result<InodeInfo>> NamespaceHandlers::ReadDirectoryAttributes(Request& request, Node node) {
   const Fid fid = nodes_.GetFid(node);
+  kernel_cache_.EraseCheckStatus(node);
   if (!replier_.IsOwnThread(request) && prefetcher_.MayMissPermissions(fid))
     co_await prefetcher_.PrefetchDirectories(request, fid, /*name=*/{});
   if (!client_.HasLeasedAttributes(fid)) {
@@ -75,7 +76,8 @@ Task<Result<InodeInfo>> NamespaceHandlers::ReadDirectoryAttributes(Request& requ
     }
     if (std::optional<InodeInfo> inode = FindOutdatedDirectory(node)) co_return std::move(*inode);
     if (!client_.HasLeasedAttributes(fid) && GetLocationExpiry(node) > GetNow() &&
-        co_await check_detector_.IsPermissionCheck(request.GetThread()) && GetLocationExpiry(node) > GetNow()) {
+        co_await kernel_cache_.GetReplyCache().GetCheckDetector().IsPermissionCheck(request.GetThread()) &&
+        GetLocationExpiry(node) > GetNow()) {
       co_return InodeInfo{.attributes = CompleteDirectory(node, std::move(*permissions))};
     }
     KeepDeadline(request, deadline);
@@ -93,6 +95,15 @@ std::optional<InodeInfo> NamespaceHandlers::FindOutdatedDirectory(Node node) {
   const pb::Attributes* permissions = client_.FindLeasedPermissions(fid);
   if (permissions == nullptr || expiry <= GetNow()) return std::nullopt;
   return InodeInfo{CompleteDirectory(node, *permissions), expiry, expiry};
+}
+
+void NamespaceHandlers::CacheCheckReply(Node node) {
+  const Fid fid = nodes_.GetFid(node);
+  if ((node != kRootFid && !nodes_.FindKey(node)) || client_.HasLeasedAttributes(fid)) return;
+  const TimePoint expiry = std::min(client_.GetPermissionsExpiry(fid), GetLocationExpiry(node));
+  const pb::Attributes* permissions = client_.FindLeasedPermissions(fid);
+  if (permissions != nullptr && expiry > GetNow())
+    replier_.CacheCheckReply(node, CompleteDirectory(node, *permissions), expiry);
 }
 
 // Older attributes can have another parent, and those from a lookup in the directory have no link count.
@@ -144,6 +155,7 @@ Task<bool> NamespaceHandlers::HandlePermissionCheck(Request& request, Node node,
     co_return true;
   }
   if (!is_contested || check.call.IsDirectoryChange()) follower_.RecordSearchAccess(thread, node);
+  if (inode.attributes_expiry <= GetNow()) CacheCheckReply(node);
   co_return false;
 }
 

@@ -58,15 +58,31 @@ bool DirectoryTimes::ShouldRequestLease(Fid directory) {
     const bool was_useful = state.unchecked_lookup_count >= kMinLeasedLookupCount;
     state.max_check_count = std::clamp(was_useful ? 0 : 2 * state.max_check_count, kMinCheckCount, kMaxCheckCount);
   }
-  const bool is_busy = state.lookup_count + state.previous_lookup_count >= kMinBusyLookupCount;
-  const bool is_due = is_busy && (can_invalidate_ || allows_outdated_times_)
-                          ? now >= state.request_time + state.request_interval
-                          : state.check_count > state.max_check_count;
+  const bool is_due = IsRequestedPeriodically(state) ? now >= state.request_time + state.request_interval
+                                                     : state.check_count > state.max_check_count;
   if (!is_due) return false;
   state.request_time = now;
   state.request_interval = std::clamp(2 * state.request_interval, kMinRequestInterval, kMaxRequestInterval);
   state.check_count = state.unchecked_lookup_count = 0;
   return true;
+}
+
+bool DirectoryTimes::IsRequestedPeriodically(const Directory& state) const {
+  return (can_invalidate_ || allows_outdated_times_) &&
+         state.lookup_count + state.previous_lookup_count >= kMinBusyLookupCount;
+}
+
+DirectoryTimes::CheckAllowance DirectoryTimes::GetCheckAllowance(Fid directory) {
+  const Directory* state = directories_.Find(directory);
+  if (state == nullptr || state->check_count == 0) return {};
+  if (IsRequestedPeriodically(*state)) return {UINT16_MAX, state->request_time + state->request_interval};
+  const uint32_t count = state->max_check_count - std::min(state->check_count, state->max_check_count);
+  // The directory may be about to become busy.
+  return {can_invalidate_ || allows_outdated_times_ ? std::min(count, kMinBusyLookupCount) : count};
+}
+
+void DirectoryTimes::RecordChecks(Fid directory, uint32_t check_count) {
+  if (Directory* state = check_count > 0 ? directories_.Find(directory) : nullptr) state->check_count += check_count;
 }
 
 // The kernel treats the expiry of any dentry as a change of its parent.

@@ -30,6 +30,15 @@ class DirectoryTimes {
   // For a GETATTR of `directory` while only its permissions are leased. The caller must then send that request.
   bool ShouldRequestLease(Fid directory);
 
+  // The checks of `directory` before which ShouldRequestLease would return false.
+  struct CheckAllowance {
+    uint32_t count = 0;
+    TimePoint deadline = kNoDeadline;
+  };
+  CheckAllowance GetCheckAllowance(Fid directory);
+  // For checks that were answered without ShouldRequestLease.
+  void RecordChecks(Fid directory, uint32_t check_count);
+
   // The client has cached the attributes of `directory` from a request.
   void RecordResponse(Fid directory, TimePoint request_time);
 
@@ -58,6 +67,9 @@ class DirectoryTimes {
 
     void AdvancePeriod(TimePoint now);
   };
+
+  // Whether the time since the last request decides on the next, and not the number of checks.
+  bool IsRequestedPeriodically(const Directory& state) const;
 
   KernelNotifier& notifier_;
   bool can_invalidate_ = false;

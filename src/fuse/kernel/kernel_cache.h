@@ -16,6 +16,7 @@
 #include "fuse/kernel/directory_times.h"
 #include "fuse/kernel/kernel_notifier.h"
 #include "fuse/kernel/node_table.h"
+#include "fuse/kernel/reply_cache.h"
 #include "fuse/kernel/submounts.h"
 #include "io/task_scope.h"
 
@@ -71,6 +72,7 @@ class KernelCache final : public CacheObserver {
       : notifier_(notifier), nodes_(nodes), cache_file_names_(cache_file_names), root_squash_(root_squash) {}
 
   DirectoryTimes& GetDirectoryTimes() { return directory_times_; }
+  ReplyCache& GetReplyCache() { return reply_cache_; }
 
   // `checker` renews the leases on a name, and returns false if it no longer has `fid`.
   using NameChecker = Function<Task<bool>(Fid parent, std::string name, Fid fid)>;
@@ -90,9 +92,18 @@ class KernelCache final : public CacheObserver {
 
   // Precedes a reply with an ACL or its absence. The kernel keeps that without a timeout, until an invalidation.
   void GrantAcl(Node node, TimePoint lease_expiry);
+  // These let the ReplyCache repeat a reply. The first follows GrantAcl, and the second has the conditions of
+  // GrantAttributes for a directory with a leased name, apart from a lease on its times.
+  void CacheAccessAcl(Node node, std::optional<std::string_view> acl, TimePoint lease_expiry);
+  void CacheCheckStatus(Node node, const struct stat& status, TimePoint lease_expiry);
+  // For a GETATTR that the ReplyCache has not answered.
+  void EraseCheckStatus(Node node) { directory_times_.RecordChecks(node, reply_cache_.EraseCheckStatus(node)); }
 
   // The kernel has forgotten all lookups of `fid`, so no reply with its attributes is on its way.
-  void RecordEviction(Fid fid) { attributes_.erase(fid); }
+  void RecordEviction(Fid fid) {
+    attributes_.erase(fid);
+    EraseCheckStatus(fid);
+  }
 
   // For an open of `fid` or a lookup in it. A thread without CPU may have created the inode after its invalidation.
   void RepeatMissedInvalidation(Fid fid);
@@ -196,6 +207,7 @@ class KernelCache final : public CacheObserver {
   // Returns whether the kernel has processed the replies that have granted `entry`.
   static Task<bool> WaitForReplies(Entry entry, TimePoint deadline);
   void RemoveEndedGrants();
+  void EraseCachedReplies(Fid fid);
   void RecordRevokedName(Fid directory, const std::string& name);
   void RecordRevokedEntry(const EntryKey& key);
   // A change waits until the dentry's timeout if its invalidation blocks, and these waits add up in the queue for the
@@ -223,6 +235,7 @@ class KernelCache final : public CacheObserver {
   const bool cache_file_names_;
   const bool root_squash_;
   DirectoryTimes directory_times_{notifier_};
+  ReplyCache reply_cache_;
   absl::flat_hash_map<Fid, AttributeGrant> attributes_;
   absl::btree_map<EntryKey, Entry> entries_;
   absl::flat_hash_set<Node> nodes_with_acl_;

@@ -23,6 +23,8 @@ class LoopbackCall {
 
   // Whether the request of `thread` belongs to this call.
   bool IsThread(pid_t thread) const { return *thread_ == thread; }
+  // Any thread may call.
+  static bool IsThreadOfAnyCall(pid_t thread);
 
  private:
   std::shared_ptr<std::atomic<pid_t>> thread_ = std::make_shared<std::atomic<pid_t>>(-1);

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/xattrs.h"
+
 namespace firn::sim {
 
 TimePoint ToExpiry(uint64_t seconds, uint32_t nanoseconds) {
@@ -66,6 +68,7 @@ Task<int> InodeCache::UpdateAttributes(KernelThread& thread, Inode& inode, unsig
                                        std::optional<uint64_t> handle, fuse_attr* result) {
   if (result != nullptr) *result = inode.attributes;
   if (!is_forced && (inode.invalid_fields & fields) == 0 && GetNow() < inode.expiry) co_return 0;
+  inode.ForgetAcl();
   const uint64_t version = versions_.attributes;
   const fuse_getattr_in request = {.getattr_flags = handle ? FUSE_GETATTR_FH : 0U, .fh = handle.value_or(0)};
   thread.stack = fields == kPermissionFields && result == nullptr ? "fuse_permission" : "fuse_getattr";
@@ -79,6 +82,19 @@ Task<int> InodeCache::UpdateAttributes(KernelThread& thread, Inode& inode, unsig
   *result = body.attr;
   if (inode.is_extending && result->size != inode.attributes.size)
     co_await thread.AcquireLock(inode.lock, /*is_shared=*/true);
+  co_return 0;
+}
+
+Task<int> InodeCache::ReadAcl(KernelThread& thread, Inode& inode, std::string& acl) {
+  acl = inode.acl.value_or("");
+  if (inode.acl) co_return 0;
+  const uint64_t version = inode.acl_version;
+  const FuseConnection::Reply reply =
+      co_await connection_.Call(thread, FUSE_GETXATTR, inode.node_id,
+                                EncodeParts(fuse_getxattr_in{.size = kPageSize}, std::string(kAccessAclName)));
+  if (reply.error_number != 0 && reply.error_number != ENODATA) co_return reply.error_number;
+  acl = reply.body;
+  if (inode.acl_version == version) inode.acl = acl;
   co_return 0;
 }
 
@@ -100,6 +116,7 @@ Task<int> InodeCache::SetAttributes(KernelThread& thread, Inode& inode, fuse_set
     }
   }
   inode.is_size_unstable = false;
+  if (reply.error_number == 0) inode.ForgetAcl();
   co_return reply.error_number;
 }
 

@@ -26,6 +26,11 @@ enum AttributeMask : uint8_t { kPermissionFields = 1, kSizeField = 2, kTimeField
 struct Inode {
   bool IsDirectory() const { return S_ISDIR(attributes.mode); }
   void RecordModification() { invalid_fields |= kSizeField | kTimeFields; }
+  // forget_all_cached_acls, which also keeps a running request from caching its reply.
+  void ForgetAcl() {
+    acl.reset();
+    ++acl_version;
+  }
 
   uint64_t node_id = 0;
   uint64_t lookup_count = 0;
@@ -33,6 +38,8 @@ struct Inode {
   uint64_t version = 0;  // fuse_inode::attr_version.
   TimePoint expiry;
   unsigned invalid_fields = kAllFields;
+  std::optional<std::string> acl;  // The cached access ACL, which has no timeout. Empty if there is none.
+  uint64_t acl_version = 0;
   bool is_size_unstable = false;  // During a truncation or an extending write.
   bool is_extending = false;
   bool is_dead = false;  // A directory that this kernel has removed.
@@ -68,6 +75,8 @@ class InodeCache {
   // Sends a GETATTR if one of `fields` is invalid, or with `is_forced`. Returns 0 or an errno.
   Task<int> UpdateAttributes(KernelThread& thread, Inode& inode, unsigned fields, bool is_forced = false,
                              std::optional<uint64_t> handle = {}, fuse_attr* result = nullptr);
+  // get_inode_acl.
+  Task<int> ReadAcl(KernelThread& thread, Inode& inode, std::string& acl);
   // fuse_do_setattr, with the inode's lock.
   Task<int> SetAttributes(KernelThread& thread, Inode& inode, fuse_setattr_in change);
 

@@ -71,6 +71,7 @@ Task<int> KernelModel::InvalidateInode(KernelThread& thread, fuse_notify_inval_i
   if (!inode) co_return ENOENT;
   inodes_.RaiseVersion(*inode);
   inode->invalid_fields = kAllFields;
+  inode->ForgetAcl();
   if (notification.off < 0) co_return 0;
   const uint64_t last_index =
       notification.len <= 0 ? UINT64_MAX : (notification.off + notification.len - 1) / kPageSize;

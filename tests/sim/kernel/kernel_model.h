@@ -33,6 +33,10 @@ class KernelModel {
   // ---- Calls on names.
 
   Task<int> Stat(KernelThread& thread, Path path, fuse_attr& status, unsigned fields = kAllFields);
+  // access(2) by a user other than the owner. Returns the mode and the access ACL that the check would use.
+  Task<int> CheckAccess(KernelThread& thread, Path path, mode_t& mode, std::string& acl);
+  // For an inode that no other call uses.
+  Task<int> SetAccessAcl(KernelThread& thread, Path path, std::string acl);
   Task<int> ChangeMode(KernelThread& thread, Path path, mode_t mode);
   // mkdir or mknod.
   Task<int> MakeNode(KernelThread& thread, Path path, mode_t mode, fuse_attr& status);

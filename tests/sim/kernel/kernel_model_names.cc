@@ -3,6 +3,7 @@
 
 #include <cstdio>
 
+#include "common/xattrs.h"
 #include "sim/kernel/kernel_model.h"
 
 namespace firn::sim {
@@ -37,6 +38,32 @@ Task<int> KernelModel::TryStat(KernelThread& thread, Path path, fuse_attr& statu
   if (lookup.error_number != 0) co_return lookup.error_number;
   co_await thread.Preempt();
   co_return co_await inodes_.UpdateAttributes(thread, *lookup.dentry->inode, fields, /*is_forced=*/false, {}, &status);
+}
+
+Task<int> KernelModel::CheckAccess(KernelThread& thread, Path path, mode_t& mode, std::string& acl) {
+  const SystemCallScope scope(thread, SYS_faccessat, {kWorkingDirectory, kFirstPath}, {ToAbsolutePath(path)});
+  const Lookup lookup = co_await dentries_.WalkPath(thread, dentries_.GetRoot(), path, /*is_forced=*/false);
+  if (lookup.error_number != 0) co_return lookup.error_number;
+  Inode& inode = *lookup.dentry->inode;
+  co_await thread.Preempt();
+  if (const int error_number = co_await inodes_.UpdateAttributes(thread, inode, kPermissionFields))
+    co_return error_number;
+  mode = inode.attributes.mode;
+  co_return co_await inodes_.ReadAcl(thread, inode, acl);
+}
+
+Task<int> KernelModel::SetAccessAcl(KernelThread& thread, Path path, std::string acl) {
+  const SystemCallScope scope(thread, SYS_setxattr, {kFirstPath}, {ToAbsolutePath(path)});
+  const Lookup lookup = co_await dentries_.WalkPath(thread, dentries_.GetRoot(), path, /*is_forced=*/false);
+  if (lookup.error_number != 0) co_return lookup.error_number;
+  Inode& inode = *lookup.dentry->inode;
+  const auto size = static_cast<uint32_t>(acl.size());
+  const FuseConnection::Reply reply =
+      co_await connection_.Call(thread, FUSE_SETXATTR, inode.node_id,
+                                EncodeParts(size, /*flags*/ uint32_t{0}, std::string(kAccessAclName)) + acl);
+  inode.ForgetAcl();
+  inode.invalid_fields = kAllFields;
+  co_return reply.error_number;
 }
 
 Task<int> KernelModel::ChangeMode(KernelThread& thread, Path path, mode_t mode) {

@@ -4,6 +4,7 @@
 
 #include <cstring>
 
+#include "common/acl.h"
 #include "sim/cluster/violation.h"
 
 namespace firn::sim {
@@ -125,6 +126,21 @@ Task<> SimulatedCaller::ReadStatus(const FileHistory& history, const KernelModel
   }
 }
 
+// For a directory with an ACL, which repeats the bits of its mode.
+Task<> SimulatedCaller::CheckAccess(const FileHistory& history) {
+  const size_t first_index = history.GetCompletedIndex();
+  const std::string description = Describe("access", history.GetPath());
+  mode_t mode = 0;
+  std::string acl;
+  if (co_await MakeCall(description, model_.CheckAccess(thread_, history.GetPath(), mode, acl)) != 0) co_return;
+  history.CheckStatus(first_index, description, mode, /*size=*/0);
+  if (ParseAcl(acl).empty()) ReportViolation("{} finds no ACL", description);
+  pb::Attributes permissions;
+  permissions.set_mode(S_IFDIR);
+  SetAccessAcl(acl, permissions);
+  history.CheckStatus(first_index, "the ACL of " + description, permissions.mode(), /*size=*/0);
+}
+
 // Without ptrace, the mount cannot repeat a page fill that another mount's truncation overtakes.
 Task<> SimulatedCaller::ReadBlock(const FileHistory& history, const KernelModel::File& file) {
   const size_t first_index = history.GetCompletedIndex();
@@ -183,6 +199,10 @@ Task<> SimulatedCaller::ChangeContent(FileHistory& history, KernelModel::File& f
 Task<> SimulatedCaller::RunFileCalls() {
   while (co_await Think()) {
     FileHistory& history = random_.Choose(state_.files);
+    if (history.IsDirectory() && random_.Draw(0.5)) {
+      co_await CheckAccess(history);
+      continue;
+    }
     if (history.IsDirectory() || random_.Draw(0.6)) {
       co_await (random_.Draw(0.2) ? ChangeMode(history) : ReadStatus(history, nullptr));
       continue;

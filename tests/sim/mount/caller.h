@@ -51,6 +51,7 @@ class SimulatedCaller {
 
   Task<> ReadDirectoryTime(std::string path);
   Task<> ReadStatus(const FileHistory& history, const KernelModel::File* file);
+  Task<> CheckAccess(const FileHistory& history);
   Task<> ReadBlock(const FileHistory& history, const KernelModel::File& file);
   Task<> ChangeMode(FileHistory& history);
   Task<> ChangeContent(FileHistory& history, KernelModel::File& file);

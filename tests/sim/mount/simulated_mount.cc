@@ -1,5 +1,7 @@
 #include "sim/mount/simulated_mount.h"
 
+#include "fuse/kernel/raw_replies.h"
+
 namespace firn::sim {
 namespace {
 
@@ -27,17 +29,30 @@ SimulatedMount::SimulatedMount(World& world, SimulatedKernel& kernel, const std:
   options_.on_ready = [this] { is_ready_ = true; };
   dispatcher_.cache_file_names = options_.cache_file_names;
   process_.Invoke([&] {
-    server_.emplace(options_, process_.GetNetwork(), CreateSession(dispatcher_, host_.descriptor), dispatcher_,
-                    host_.device);
+    session_ = CreateSession(dispatcher_, host_.descriptor);
+    server_.emplace(options_, process_.GetNetwork(), session_, dispatcher_, host_.device);
   });
   world.Start(process_, server_->Run());
   world.Start(model_.Initialize());
 }
 
 void SimulatedMount::DeliverRequest(std::string request) {
-  process_.GetLoop().Post([this, request = std::move(request)]() mutable {
-    server_->ServeRequest({.size = request.size(), .mem = request.data()});
-  });
+  process_.GetLoop().Post(
+      [this, request = std::move(request)]() mutable { reads_.Spawn(ReadRequest(std::move(request))); });
+}
+
+Task<> SimulatedMount::ReadRequest(std::string request) {
+  const auto& header = *reinterpret_cast<const fuse_in_header*>(request.data());
+  if (ReplyCache::IsCacheable(header)) {
+    const std::optional<ReplyCache::Reply> reply =
+        server_->GetReplyCache().FindReply(header, GetNow(), /*max_inspection_count=*/1);
+    if (const Duration delay = draw_reader_delay(); delay > 0s) co_await Sleep(delay);
+    if (reply) {
+      ++cached_reply_count_;
+      co_return ReplyToRawRequest(session_, header, reply->error_number, reply->body);
+    }
+  }
+  server_->ServeRequest({.size = request.size(), .mem = request.data()});
 }
 
 }  // namespace firn::sim

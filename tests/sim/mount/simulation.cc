@@ -1,5 +1,6 @@
 #include "sim/mount/simulation.h"
 
+#include "common/acl.h"
 #include "data/data_server.h"
 #include "meta/meta_server.h"
 #include "sim/cluster/violation.h"
@@ -51,6 +52,7 @@ class MountSimulation {
                                                    MountOptions{.config = scenario_.config,
                                                                 .client = {.connect_eagerly = true},
                                                                 .cache_file_names = scenario_.cache_file_names});
+      mount.draw_reader_delay = [this] { return DrawDelay(); };
       mount.GetModel().read_ahead_page_count = scenario_.read_ahead_page_count;
       mount.GetModel().keeps_directory_permissions = scenario_.keeps_directory_permissions;
       if (!world_.RunUntil([&] { return mount.IsReady(); }, kSettleTimeout)) ReportViolation("a mount does not start");
@@ -70,6 +72,16 @@ class MountSimulation {
     if (error_number != 0) ReportViolation("the creation of {} fails with errno {}", path, error_number);
   }
 
+  // It leaves the mode 0711.
+  Task<> AddAcl(std::string path) {
+    using enum AclEntry::Tag;
+    const std::string acl = EncodeParts(/*version*/ uint32_t{2}, AclEntry{kOwner, 7}, AclEntry{kUser, 5, 1000},
+                                        AclEntry{kOwningGroup, 1}, AclEntry{kMask, 1}, AclEntry{kOthers, 1});
+    KernelThread& thread = kernel_.AddThread(mounts_.front().GetHost());
+    const int error_number = co_await mounts_.front().GetModel().SetAccessAcl(thread, path, acl);
+    if (error_number != 0) ReportViolation("setting the ACL of {} fails with errno {}", path, error_number);
+  }
+
   Task<> CreateTree() {
     constexpr mode_t kDirectory = S_IFDIR | S_IRWXU | S_IXGRP | S_IXOTH;
     constexpr mode_t kFile = S_IFREG | S_IRWXU;
@@ -77,6 +89,7 @@ class MountSimulation {
       co_await CreateNode(path, mode);
       if (path != std::string_view("b")) state_.files.emplace_back(path, mode);
     }
+    co_await AddAcl("a");
     for (const char* path : kQueueDirectories) co_await CreateNode(path, kDirectory);
   }
 
