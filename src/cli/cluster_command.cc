@@ -139,6 +139,7 @@ Status AddAndStartNode(LocalCluster& cluster, const ClusterArguments& arguments)
   }
   for (const NodeConfig& other : (*cluster_operator)->GetConfig().nodes) {
     if (other.role == kArchiveRole && nodes[0].role == kArchiveRole) nodes[0].archive = other.archive;
+    if (other.role == kDataRole && nodes[0].role == kDataRole) nodes[0].disks = ListLocalDisks(other.disks.size());
   }
   const Result<PortReservation> ports = ReservePorts(nodes);
   FIRN_RETURN_IF_ERROR(ports);

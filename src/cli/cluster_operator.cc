@@ -8,8 +8,10 @@
 
 #include "admin/status.h"
 #include "admin/stop_safety.h"
+#include "cluster/config_file.h"
 #include "cluster/placement.h"
 #include "cluster/shard_router.h"
+#include "data/disk_methods.h"
 #include "runtime/config_storage.h"
 #include "runtime/local_file.h"
 #include "runtime/runtime.h"
@@ -106,6 +108,7 @@ Status ClusterOperator::ChangeCluster(const pb::ChangeClusterRequest& request) {
 
 Status ClusterOperator::AddNode(const NodeConfig& node) {
   FIRN_RETURN_IF_ERROR(CheckNameIsNotReserved(node));
+  FIRN_RETURN_IF_ERROR(ValidateDisks(node));
   // What could fail later is checked first, so that a failure changes nothing.
   FIRN_RETURN_IF_ERROR(RequireAccess(files_.GetCredentials(kAuthorityName).private_key, R_OK));
   FIRN_RETURN_IF_ERROR(ResolveRewritableFile(files_.config_path));
@@ -120,7 +123,9 @@ Status ClusterOperator::AddNode(const NodeConfig& node) {
   FIRN_RETURN_IF_ERROR(ChangeCluster(request));
 
   NodeConfig added = ToNodeConfig(*FindNodeByName(*GetMap(), node.name));
-  added.archive = node.archive;  // The map does not have it.
+  // The map does not have these.
+  added.archive = node.archive;
+  added.disks = node.disks;
   if (FindNode(config_, added.id) != nullptr) return {};
   FIRN_RETURN_IF_ERROR(IssueHolderCertificate(files_, config_, added));
   return EditConfigFile([&added](const std::string& text) { return text + FormatNodeTable(added); });
@@ -138,6 +143,24 @@ Status ClusterOperator::SetNodeState(NodeId node, pb::NodeState state) {
   request.mutable_set_node_state()->set_node(node);
   request.mutable_set_node_state()->set_state(state);
   return ChangeCluster(request);
+}
+
+Result<pb::DiskList> ClusterOperator::ChangeDisk(NodeId node, const pb::ChangeDiskRequest& request) {
+  const bool is_added = request.action() == pb::ChangeDiskRequest::ADD;
+  const bool edits_file = is_added || request.action() == pb::ChangeDiskRequest::REMOVE;
+  if (edits_file) {
+    FIRN_RETURN_IF_ERROR(ResolveRewritableFile(files_.config_path));
+    FIRN_RETURN_IF_ERROR(CheckNodeTables());
+    if (FindNode(config_, node) == nullptr)
+      return Status(pb::INVALID_ARGUMENT, "it is not listed in " + files_.config_path);
+  }
+  const Result<Network*> network = GetPrivilegedNetwork();
+  FIRN_RETURN_IF_ERROR(network);
+  const Result<pb::DiskList> list = Run(CallNode(**network, {node}, methods::kChangeDisk, request, kRequestTimeout));
+  if (!list.ok() || !edits_file) return list;
+  FIRN_RETURN_IF_ERROR(
+      EditConfigFile([&](std::string text) { return SetDiskListed(std::move(text), node, request.path(), is_added); }));
+  return list;
 }
 
 Status ClusterOperator::SetMetaReplicaCount(uint32_t count) {

@@ -9,6 +9,7 @@
 #include "cli/output.h"
 #include "cluster/map_client.h"
 #include "proto/admin.pb.h"
+#include "proto/data_disks.pb.h"
 #include "runtime/system_loop.h"
 
 namespace firn {
@@ -44,6 +45,9 @@ class ClusterOperator {
   // Removes `node` from the map, and marks it in the configuration file.
   Status RemoveNode(NodeId node);
   Status SetNodeState(NodeId node, pb::NodeState state);
+
+  // Also lists an added disk in the configuration file, and takes a removed one out.
+  Result<pb::DiskList> ChangeDisk(NodeId node, const pb::ChangeDiskRequest& request);
 
   // Returns once each group has `count` voters.
   Status SetMetaReplicaCount(uint32_t count);

@@ -26,6 +26,7 @@ void AddFsckCommand(CLI::App& app, ExitStatus& exit_status);
 void AddVolumeCommand(CLI::App& app, ExitStatus& exit_status);
 void AddBackendCommand(CLI::App& app, ExitStatus& exit_status);
 void AddNodeCommand(CLI::App& app, ExitStatus& exit_status);
+void AddDiskCommand(CLI::App& app, ExitStatus& exit_status);
 void AddUpgradeCommand(CLI::App& app, ExitStatus& exit_status);
 void AddMaintenanceCommand(CLI::App& app, ExitStatus& exit_status);
 void AddShardCommand(CLI::App& app, ExitStatus& exit_status);

@@ -197,6 +197,9 @@ To replace a node:
   CLI::App& add = add_named_command("add", "Add a node, issue its certificate and list it in FILE", AddNode);
   AddNodeOptions(add, "--role", arguments->role_name, arguments->node.domain);
   add.add_option("--address", arguments->node.address, "Where it listens")->type_name("HOST:PORT")->required();
+  add.add_option("--disk", arguments->node.disks, "A disk of a data node; repeat it for each")
+      ->type_name("PATH")
+      ->allow_extra_args(false);
 
   add_named_command("drain", "Move everything off a node, which may be dead", DrainNode)
       .add_flag("--wait", arguments->waits, "Return once the node holds nothing");

@@ -129,6 +129,7 @@ Json FormatNode(const pb::StatusReport& report, const pb::NodeReport& node) {
   if (node.has_archive()) object.update(FormatScalars(node.archive()));
   if (!node.archive().last_write_error().empty()) object["last_write_error"] = node.archive().last_write_error();
   if (node.data().is_failing_writes()) object["last_write_error"] = node.data().last_write_error();
+  for (const std::string& error : node.data().disk_errors()) object["disk_errors"].push_back(error);
   if (node.archive().has_storage_error()) object["storage_error"] = node.archive().storage_error();
   return object;
 }
@@ -257,6 +258,8 @@ void PrintTotals(const Json& status, const pb::MaintenanceSettings& maintenance)
       rows.push_back({"Storage error", fmt::format("{}: {}", node["name"].get<std::string>(),
                                                    node["storage_error"].get<std::string>())});
     }
+    for (const Json& error : node.value("disk_errors", Json::array()))
+      rows.push_back({"Disk error", fmt::format("{}: {}", node["name"].get<std::string>(), error.get<std::string>())});
     if (!node.contains("last_write_error")) continue;
     rows.push_back({"Write error", fmt::format("{} cannot store copies: {}", node["name"].get<std::string>(),
                                                node["last_write_error"].get<std::string>())});

@@ -14,6 +14,7 @@
 #include <boost/algorithm/string/predicate.hpp>
 
 #include "cluster/cluster_map.h"
+#include "cluster/disk_paths.h"
 #include "cluster/placement.h"
 #include "cluster/units.h"
 #include "common/escape.h"
@@ -26,6 +27,7 @@ constexpr size_t kMaxQuotedLineLength = 200;
 constexpr uint32_t kConfigVersion = 1;
 constexpr std::string_view kVersionKey = "format_version";
 constexpr std::string_view kNodesKey = "nodes";
+constexpr std::string_view kDisksKey = "disks";
 constexpr std::string_view kArchiveKey = "archive";
 constexpr uint32_t kMaxShardCount = (1 << (64 - kFidSequenceBits)) - 1;
 constexpr size_t kMaxIdentifierLength = 64;  // Of an X.509 name attribute.
@@ -98,6 +100,7 @@ void VisitNodeFields(auto& node, auto visit) {
 
 void VisitOptionalNodeFields(auto& node, auto visit) {
   visit("domain", node.domain);
+  visit(kDisksKey, node.disks);
   visit("is_added", node.is_added);
   visit("is_removed", node.is_removed);
 }
@@ -141,6 +144,11 @@ std::string FormatValue(Role value) { return FormatValue(std::string(GetRoleName
 std::string FormatValue(BackendKind value) {
   return FormatValue(std::string(std::ranges::find(kBackendNames, value, &BackendName::first)->second));
 }
+std::string FormatValue(const std::vector<std::string>& values) {
+  std::string text = "[\n";
+  for (const std::string& value : values) text += fmt::format("  {},\n", FormatValue(value));
+  return text + "]";
+}
 
 std::string FormatLine(std::string_view key, const auto& value) {
   return fmt::format("{} = {}\n", key, FormatValue(value));
@@ -157,6 +165,13 @@ std::string GetText(const toml::node& node) { return node.is_string() ? node.as_
 Status ReadValue(const toml::node& node, std::string& field) {
   field = GetText(node);
   return node.is_string() ? Status() : MakeError("expected a string");
+}
+
+Status ReadValue(const toml::node& node, std::vector<std::string>& field) {
+  if (!node.is_array() || !node.is_homogeneous(toml::node_type::string))
+    return MakeError("expected a list of one or more strings");
+  for (const toml::node& element : *node.as_array()) field.push_back(GetText(element));
+  return {};
 }
 
 Status ReadValue(const toml::node& node, bool& field) {
@@ -343,6 +358,17 @@ Status ValidateBackend(const NodeConfig& node) {
   return RequireRange("nodes.archive.transfer_timeout", backend.transfer_timeout, 1s, 24 * 24h);
 }
 
+// Of `position` in `text`. Its column counts code points.
+size_t FindOffset(std::string_view text, toml::source_position position) {
+  size_t offset = 0;
+  for (uint32_t line = 1; line < position.line; ++line) offset = text.find('\n', offset) + 1;
+  for (uint32_t column = 1; column < position.column; ++column) {
+    do ++offset;
+    while (offset < text.size() && (text[offset] & 0xc0) == 0x80);
+  }
+  return offset;
+}
+
 Status ValidateNodes(const std::vector<NodeConfig>& nodes) {
   std::set<NodeId> ids;
   std::set<std::string> names;
@@ -359,6 +385,21 @@ Status ValidateNodes(const std::vector<NodeConfig>& nodes) {
 
 }  // namespace
 
+Status ValidateDisks(const NodeConfig& node) {
+  if (node.disks.empty()) return {};
+  const auto refuse = [&node](std::string_view reason) {
+    return MakeError(fmt::format("nodes.disks of {}: {}", node.name, reason));
+  };
+  if (node.role != kDataRole) return refuse("only a data node has disks");
+  if (node.disks.size() > kMaxDiskCount) return refuse(fmt::format("expected at most {} disks", kMaxDiskCount));
+  std::set<std::string> paths;
+  for (const std::string& path : node.disks) {
+    if (const Status status = ValidateDiskPath(path); !status.ok()) return refuse(status.message());
+    if (!paths.insert(NormalizeDiskPath(path)).second) return refuse(FormatValue(path) + " is listed twice");
+  }
+  return {};
+}
+
 Status ValidateNode(const NodeConfig& node) {
   FIRN_RETURN_IF_ERROR(RequireRange("nodes.id", node.id, 1));
   FIRN_RETURN_IF_ERROR(RequireIdentifier("nodes.name", node.name));
@@ -366,6 +407,7 @@ Status ValidateNode(const NodeConfig& node) {
   FIRN_RETURN_IF_ERROR(Require(is_node_role, "nodes.role", node.role, "clients are not listed"));
   if (!node.domain.empty()) FIRN_RETURN_IF_ERROR(RequireIdentifier("nodes.domain", node.domain));
   FIRN_RETURN_IF_ERROR(ValidateBackend(node));
+  FIRN_RETURN_IF_ERROR(ValidateDisks(node));
   const Result<HostAndPort> address = ParseAddress(node.address);
   return Require(address.ok(), "nodes.address", node.address, address.status().message());
 }
@@ -473,11 +515,27 @@ Result<std::string> MarkNodeRemoved(std::string text, NodeId id) {
   for (const toml::node& entry : *table[kNodesKey].as_array()) {
     const toml::table& node = *entry.as_table();
     if (node["id"] != int64_t{id} || node["is_removed"] == true) continue;
-    size_t offset = 0;
-    for (uint32_t line = 0; line < node.source().begin.line; ++line) offset = text.find('\n', offset) + 1;
-    text.insert(offset, FormatLine("is_removed", true));
+    text.insert(FindOffset(text, {node.source().begin.line + 1, 1}), FormatLine("is_removed", true));
   }
   return text;
+}
+
+Result<std::string> SetDiskListed(std::string text, NodeId id, std::string_view path, bool is_listed) {
+  const Result<ClusterConfig> config = ParseConfig(text, "the configuration");
+  FIRN_RETURN_IF_ERROR(config);
+  const NodeConfig* node = FindNode(*config, id);
+  if (node == nullptr) return MakeError(fmt::format("the configuration does not list node {}", id));
+  std::vector<std::string> paths = ListDiskPaths(*node);
+  const std::string normal_path = NormalizeDiskPath(path);
+  if ((std::erase(paths, normal_path) > 0) == is_listed) return text;
+  if (is_listed) paths.push_back(normal_path);
+  const toml::table table = toml::parse(text);
+  const toml::table& entry = *table[kNodesKey][node - config->nodes.data()].as_table();
+  if (const toml::node* disks = entry.get(kDisksKey)) {
+    const size_t offset = FindOffset(text, disks->source().begin);
+    return text.replace(offset, FindOffset(text, disks->source().end) - offset, FormatValue(paths));
+  }
+  return text.insert(FindOffset(text, {entry.source().begin.line + 1, 1}), FormatLine(kDisksKey, paths));
 }
 
 std::string_view GetRoleName(Role role) {

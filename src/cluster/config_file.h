@@ -20,11 +20,14 @@ std::string FormatConfig(const ClusterConfig& config);
 std::string FormatNodeTable(const NodeConfig& node);
 // The configuration `text` with is_removed set for the node `id`, if it is listed. Keeps comments and formatting.
 Result<std::string> MarkNodeRemoved(std::string text, NodeId id);
-// Fails unless MarkNodeRemoved, and appending the result of FormatNodeTable, leave `text` valid.
+// The same with `path` added to or removed from the disks of the node `id`. Drops the comments inside that list.
+Result<std::string> SetDiskListed(std::string text, NodeId id, std::string_view path, bool is_listed);
+// Fails unless these edits, and appending the result of FormatNodeTable, leave `text` valid.
 Status CheckNodeTablesAreEditable(std::string_view text, std::string_view source_name);
 
 Status ValidateConfig(const ClusterConfig& config);
 Status ValidateNode(const NodeConfig& node);
+Status ValidateDisks(const NodeConfig& node);
 
 // "meta", "data", "archive", "mover" or "client".
 std::string_view GetRoleName(Role role);

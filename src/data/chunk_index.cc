@@ -1,15 +1,18 @@
 #include "data/chunk_index.h"
 
+#include <algorithm>
 #include <array>
 
 #include <absl/container/flat_hash_set.h>
 
+#include "cluster/disk_paths.h"
 #include "storage/record_store.h"
 
 namespace firn {
 namespace {
 
 constexpr char kSegmentPrefix = 's';
+constexpr char kDiskPrefix = 'd';
 
 std::string MakeChunkKey(const ChunkId& id) {
   return MakeRecordKey(ChunkIndex::kChunkPrefix, id.fid, id.epoch, id.nonce);
@@ -37,7 +40,21 @@ Task<Result<std::unique_ptr<ChunkIndex>>> ChunkIndex::Open(Disk& disk) {
 ChunkIndex::ChunkIndex(std::unique_ptr<KeyValueStore> store, pb::ChunkStoreRecord summary)
     : store_(std::move(store)),
       summary_(std::move(summary)),
-      open_segments_(summary_.open_segments().begin(), summary_.open_segments().end()) {}
+      open_segments_(summary_.open_segments().begin(), summary_.open_segments().end()) {
+  ScanAfter(*store_, MakeRecordKey(kDiskPrefix), SIZE_MAX, [this](std::string_view key, std::string_view value) {
+    disks_[ConsumeBigEndian<DiskNumber>(key)] = ParseStored<pb::DiskRecord>(value);
+  });
+  pb::DiskRecord& directory = disks_[kDataDirectoryDisk];
+  directory.set_path(std::string(kDataDirectoryPath));
+  directory.set_next_segment(summary_.next_segment());
+  directory.set_chunk_count(summary_.chunk_count());
+  directory.set_bytes_used(summary_.bytes_used());
+  for (const auto& [number, disk] : disks_) {
+    if (number == kDataDirectoryDisk) continue;
+    directory.set_chunk_count(directory.chunk_count() - disk.chunk_count());
+    directory.set_bytes_used(directory.bytes_used() - disk.bytes_used());
+  }
+}
 
 std::optional<pb::ChunkRecord> ChunkIndex::FindChunk(const ChunkId& id) const {
   return FindRecord<pb::ChunkRecord>(*store_, MakeChunkKey(id));
@@ -61,8 +78,7 @@ void ChunkIndex::PutChunks(const std::vector<SegmentEntry>& entries) {
     if (!seen.insert(id).second) continue;
     RemoveChunk(update, id);
     segment.set_live_bytes(segment.live_bytes() + GetStoredSize(record));
-    summary_.set_chunk_count(summary_.chunk_count() + 1);
-    summary_.set_bytes_used(summary_.bytes_used() + record.length());
+    CountChunk(record, 1);
     update.batch.Put(MakeChunkKey(id), record.SerializeAsString());
   }
   Commit(std::move(update));
@@ -86,15 +102,48 @@ void ChunkIndex::SetScrubCursor(const ChunkId& id) {
   Commit({});
 }
 
-SegmentId ChunkIndex::AllocateSegment() {
-  const SegmentId segment = summary_.next_segment();
+DiskNumber ChunkIndex::AddDisk(uint64_t id, const std::string& path) {
+  const DiskNumber number = disks_.rbegin()->first + 1;
+  disks_[number].set_number(number);
+  EditDisk(number, [&](pb::DiskRecord& record) {
+    record.set_id(id);
+    record.set_path(path);
+    record.set_next_segment(1);
+  });
+  return number;
+}
+
+void ChunkIndex::EditDisk(DiskNumber disk, FunctionRef<void(pb::DiskRecord&)> edit) {
+  edit(disks_.at(disk));
+  Update update;
+  PutDisk(update.batch, disk);
+  Commit(std::move(update));
+}
+
+void ChunkIndex::SwapDiskPaths(DiskNumber first, DiskNumber second) {
+  disks_.at(first).mutable_path()->swap(*disks_.at(second).mutable_path());
+  Update update;
+  for (const DiskNumber disk : {first, second}) PutDisk(update.batch, disk);
+  Commit(std::move(update));
+}
+
+SegmentId ChunkIndex::AllocateSegment(DiskNumber disk) {
+  const SegmentId segment = MakeSegmentId(disk, GetDisk(disk).next_segment());
   ReopenSegment(segment);
   return segment;
 }
 
+std::vector<SegmentId> ChunkIndex::ListOpenSegments(DiskNumber disk) const {
+  std::vector<SegmentId> segments;
+  std::ranges::copy_if(open_segments_, std::back_inserter(segments),
+                       [disk](SegmentId segment) { return GetDiskNumber(segment) == disk; });
+  return segments;
+}
+
 void ChunkIndex::ReopenSegment(SegmentId segment) {
   open_segments_.insert(segment);
-  summary_.set_next_segment(std::max(summary_.next_segment(), segment + 1));
+  pb::DiskRecord& disk = disks_.at(GetDiskNumber(segment));
+  disk.set_next_segment(std::max(disk.next_segment(), GetFileNumber(segment) + 1));
 }
 
 void ChunkIndex::SealSegment(SegmentId segment) {
@@ -124,6 +173,7 @@ std::vector<SegmentId> ChunkIndex::ListSparseSegments(Sparseness sparseness, Seg
   ScanAfter(*store_, MakeSparseKey(sparseness, after), limit, [&segments](std::string_view key, std::string_view) {
     segments.push_back(ConsumeBigEndian<uint64_t>(key));
   });
+  std::erase_if(segments, [after](SegmentId segment) { return GetDiskNumber(segment) != GetDiskNumber(after); });
   return segments;
 }
 
@@ -145,13 +195,27 @@ bool ChunkIndex::RemoveChunk(Update& update, const ChunkId& id) {
   if (!record) return false;
   pb::SegmentRecord& segment = EditSegment(update, record->segment());
   segment.set_live_bytes(segment.live_bytes() - GetStoredSize(*record));
-  summary_.set_chunk_count(summary_.chunk_count() - 1);
-  summary_.set_bytes_used(summary_.bytes_used() - record->length());
+  CountChunk(*record, -1);
   return true;
 }
 
+void ChunkIndex::CountChunk(const pb::ChunkRecord& record, int64_t count) {
+  const auto add = [&](auto& totals) {
+    totals.set_chunk_count(totals.chunk_count() + count);
+    totals.set_bytes_used(totals.bytes_used() + count * record.length());
+  };
+  add(summary_);
+  add(disks_.at(GetDiskNumber(record.segment())));
+}
+
+void ChunkIndex::PutDisk(WriteBatch& batch, DiskNumber disk) const {
+  batch.Put(MakeRecordKey(kDiskPrefix, disk), GetDisk(disk).SerializeAsString());
+}
+
 void ChunkIndex::Commit(Update update) {
+  std::set<DiskNumber> changed_disks;
   for (auto& [segment, record] : update.segments) {
+    changed_disks.insert(GetDiskNumber(segment));
     const uint64_t residual_bytes = IsSparse(record, Sparseness::kEighthDead) ? 0 : record.size() - record.live_bytes();
     summary_.set_residual_bytes(summary_.residual_bytes() - record.residual_bytes() + residual_bytes);
     record.set_residual_bytes(residual_bytes);
@@ -160,6 +224,11 @@ void ChunkIndex::Commit(Update update) {
       if (IsSparse(record, sparseness)) update.batch.Put(MakeSparseKey(sparseness, segment), {});
     }
   }
+  for (const DiskNumber disk : changed_disks) {
+    if (disk != kDataDirectoryDisk) PutDisk(update.batch, disk);
+    if (change_handler_) change_handler_(disk);
+  }
+  summary_.set_next_segment(GetDisk(kDataDirectoryDisk).next_segment());
   summary_.mutable_open_segments()->Assign(open_segments_.begin(), open_segments_.end());
   update.batch.Put(std::string(kSummaryKey), summary_.SerializeAsString());
   store_->Write(update.batch);

@@ -12,6 +12,8 @@
 #include "data/chunk_scrubber.h"
 #include "data/copy_chunk.h"
 #include "data/data_methods.h"
+#include "data/disk_maintainer.h"
+#include "data/disk_methods.h"
 #include "data/shard_follower.h"
 #include "rpc/server.h"
 
@@ -40,6 +42,7 @@ class DataServer final : public Service {
         migrator_(*environment.reactors.front().network, environment.node, *store_, quarantine_,
                   router_.GetMapClient()),
         scrubber_(*store_, environment.config.data_scrub_period),
+        maintainer_(*store_, repairer_, router_.GetMapClient()),
         map_follower_(environment, stored_map_version,
                       {[this](pb::Heartbeat& heartbeat) { return FillHeartbeat(heartbeat); }}),
         server_(*environment.reactors.front().network),
@@ -53,6 +56,8 @@ class DataServer final : public Service {
     server_.Register(methods::kWriteChunks, [this](const CallContext&, auto& request) { return WriteChunks(request); });
     server_.Register(methods::kReadChunk, [this](const CallContext&, auto& request) { return ReadChunk(request); });
     server_.Register(methods::kGetDataNodeStatus, [this](const CallContext&, auto&) { return GetNodeStatus(); });
+    server_.Register(methods::kListDisks, [this](const CallContext&, auto&) { return ListDisks(); });
+    server_.Register(methods::kChangeDisk, [this](const CallContext&, auto& request) { return ChangeDisk(request); });
     server_.Register(methods::kListStoredChunks,
                      [this](const CallContext&, auto& request) { return ListChunks(request); });
     server_.Register(methods::kListCopyChunks,
@@ -97,14 +102,15 @@ class DataServer final : public Service {
   }
 
   Task<> FillHeartbeat(pb::Heartbeat& heartbeat) {
-    const bool is_reconciling = std::ranges::any_of(followers_, &ShardFollower::IsReconciling);
-    heartbeat.set_write_failure_duration_ms(ToMilliseconds(store_->GetWriteMonitor().GetFailureDuration()));
+    const bool is_reconciling =
+        maintainer_.IsReconciling() || std::ranges::any_of(followers_, &ShardFollower::IsReconciling);
+    heartbeat.set_write_failure_duration_ms(ToMilliseconds(store_->GetDisks().GetOutageDuration()));
+    heartbeat.set_capacity_bytes(store_->GetDisks().ComputeCapacity());
     heartbeat.set_retains_items(quarantine_.IsRetaining() && (quarantine_.GetItemCount() > 0 || is_reconciling));
     if (migrator_.IsSettled(reconciled_placement_version_) && repairer_.GetPendingCount() == 0 && !is_reconciling) {
       heartbeat.set_settled_placement_version(reconciled_placement_version_);
     }
-    if (const auto status = co_await store_->GetStatus(); status.ok())
-      heartbeat.set_capacity_bytes(status->capacity_bytes());
+    co_return;
   }
 
   Task<Status> FindShard(Fid fid) {
@@ -182,9 +188,18 @@ class DataServer final : public Service {
       co_await followers_[shard - kFirstShard].CollectExpiredChunks(std::move(ids));
   }
 
+  Task<Result<pb::DiskList>> ListDisks() { co_return store_->GetAttacher().ListDisks(); }
+
+  Task<Result<pb::DiskList>> ChangeDisk(const pb::ChangeDiskRequest& request) {
+    co_await router_.GetMapClient().FetchLatestMap();  // For its feature level.
+    FIRN_CO_RETURN_IF_ERROR(co_await store_->GetAttacher().ChangeDisk(request));
+    co_return store_->GetAttacher().ListDisks();
+  }
+
   Task<Result<pb::DataNodeStatus>> GetNodeStatus() {
     Result<pb::DataNodeStatus> status = co_await store_->GetStatus();
     FIRN_CO_RETURN_IF_ERROR(status);
+    status->set_is_reconciling(maintainer_.IsReconciling());
     status->set_pending_repairs(repairer_.GetPendingCount());
     status->set_lost_chunks(repairer_.GetLostCount());
     status->set_chunks_repaired(repairer_.GetRepairedCount());
@@ -207,6 +222,7 @@ class DataServer final : public Service {
   uint64_t reconciled_placement_version_ = 0;  // The followers have started to compare inventories under it.
   ChunkMigrator migrator_;
   ChunkScrubber scrubber_;
+  DiskMaintainer maintainer_;
   MapFollower map_follower_;
   uint64_t pending_write_bytes_ = 0;
   TaskScope tasks_;
@@ -220,7 +236,7 @@ class DataServer final : public Service {
 Task<Result<std::unique_ptr<Service>>> StartDataServer(Environment& environment) {
   const Result<uint64_t> map_version = co_await LoadStoredMap(environment);
   FIRN_CO_RETURN_IF_ERROR(map_version);
-  Result<std::unique_ptr<ChunkStore>> store = co_await ChunkStore::Open(*environment.disk);
+  Result<std::unique_ptr<ChunkStore>> store = co_await ChunkStore::Open(environment);
   FIRN_CO_RETURN_IF_ERROR(store);
   auto server = std::make_unique<DataServer>(environment, *map_version, *std::move(store));
   co_await server->StartTransferReactors(environment);

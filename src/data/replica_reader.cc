@@ -46,7 +46,10 @@ struct ReplicaReader::Round {
       return {CountAnswers(pb::CORRUPTED) > 0 ? pb::CORRUPTED : pb::NOT_FOUND, message, kAllReplicasAnswered};
     }
     if (IsAbsentFromMajority()) return {pb::NOT_FOUND, message};
-    return {pb::UNAVAILABLE, message, CountAnswers(pb::NOT_FOUND) >= kReplicaCount ? kMayBeRemoved : 0};
+    // A node with a disk that it could not replay denies no chunk.
+    const bool may_be_removed =
+        CountAnswers(pb::NOT_FOUND) > 0 && CountAnswers(pb::NOT_FOUND) + CountAnswers(pb::IO_ERROR) >= kReplicaCount;
+    return {pb::UNAVAILABLE, message, may_be_removed ? kMayBeRemoved : 0};
   }
 
   const std::vector<NodeId>& replicas;

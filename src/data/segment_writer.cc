@@ -12,8 +12,8 @@ constexpr uint64_t kSharedSegmentSize = 16 * kMiB;
 
 }  // namespace
 
-SegmentWriter::SegmentWriter(NumberedFiles& files, ChunkIndex& index, const SpaceGuard& space_guard)
-    : files_(files), index_(index), space_guard_(space_guard) {
+SegmentWriter::SegmentWriter(NumberedFiles& files, DiskNumber disk, ChunkIndex& index, const SpaceGuard& space_guard)
+    : files_(files), disk_(disk), index_(index), space_guard_(space_guard) {
   tasks_.Spawn(RunGroupCommit());
 }
 
@@ -21,7 +21,7 @@ Task<Status> SegmentWriter::Write(std::vector<ChunkWrite> writes) {
   std::vector<Task<Status>> tasks;
   std::vector<ChunkWrite> small_writes;
   for (ChunkWrite& write : writes) {
-    if (write.data.size() >= kLargeChunkSize && !write.source_segment) {
+    if (write.data.size() >= kLargeChunkSize) {
       tasks.push_back(WriteLargeChunk(std::move(write)));
     } else {
       small_writes.push_back(std::move(write));
@@ -34,7 +34,7 @@ Task<Status> SegmentWriter::Write(std::vector<ChunkWrite> writes) {
 }
 
 Task<Status> SegmentWriter::WriteProbe() {
-  const SegmentId segment = index_.AllocateSegment();
+  const SegmentId segment = index_.AllocateSegment(disk_);
   const Status status = co_await WriteOwnSegment(segment, std::string(1, '\0'), std::string(kProbeSize, '\0'));
   index_.SealSegment(segment);
   co_return status;
@@ -43,6 +43,12 @@ Task<Status> SegmentWriter::WriteProbe() {
 bool SegmentWriter::TrySeal(SegmentId segment) {
   if (segment == shared_segment_ && !is_committing_) SealSharedSegment();
   return !index_.IsSegmentOpen(segment);
+}
+
+bool SegmentWriter::IsStillIn(const ChunkId& id, std::optional<SegmentId> source_segment) const {
+  if (!source_segment) return true;
+  const std::optional<pb::ChunkRecord> current = index_.FindChunk(id);
+  return current && current->segment() == *source_segment;
 }
 
 Task<Status> SegmentWriter::WriteSmallChunks(std::vector<ChunkWrite> writes) {
@@ -65,22 +71,22 @@ Task<Status> SegmentWriter::WriteLargeChunk(ChunkWrite write) {
   pb::ChunkRecord record = MakeChunkRecord(write.data);
   std::string header;
   AppendChunkHeader(header, write.id, record);
-  record.set_segment(index_.AllocateSegment());
+  record.set_segment(index_.AllocateSegment(disk_));
   record.set_offset(header.size());
   const Status status = co_await WriteOwnSegment(record.segment(), std::move(header), std::move(write.data));
-  if (status.ok()) index_.PutChunks({{write.id, record}});
+  if (status.ok() && IsStillIn(write.id, write.source_segment)) index_.PutChunks({{write.id, record}});
   index_.SealSegment(record.segment());
   co_return status;
 }
 
 Task<Status> SegmentWriter::WriteOwnSegment(SegmentId segment, std::string header, std::string data) {
-  const Result<std::shared_ptr<File>> file = co_await files_.Create(segment);
+  const Result<std::shared_ptr<File>> file = co_await files_.Create(GetFileNumber(segment));
   FIRN_CO_RETURN_IF_ERROR(file);
   const uint64_t header_size = header.size();
   FIRN_CO_RETURN_IF_ERROR(co_await (*file)->Write(0, std::move(header)));
   const Status status = co_await (*file)->WriteAndSync(header_size, std::move(data));
   FIRN_CO_RETURN_IF_ERROR(co_await TruncateOnError(status, **file, 0));
-  co_return co_await files_.SyncName(segment);
+  co_return co_await files_.SyncName(GetFileNumber(segment));
 }
 
 Task<> SegmentWriter::RunGroupCommit() {
@@ -109,10 +115,7 @@ Task<Status> SegmentWriter::CommitGroup(Group& group) {
   std::vector<SegmentEntry> entries;
   for (size_t index = 0; index < group.entries.size(); ++index) {
     SegmentEntry& entry = group.entries[index];
-    if (const std::optional<SegmentId>& source = group.source_segments[index]) {
-      const std::optional<pb::ChunkRecord> current = index_.FindChunk(entry.id);
-      if (!current || current->segment() != *source) continue;
-    }
+    if (!IsStillIn(entry.id, group.source_segments[index])) continue;
     entry.record.set_segment(shared_segment_);
     entry.record.set_offset(start + entry.record.offset());
     entries.push_back(std::move(entry));
@@ -122,11 +125,11 @@ Task<Status> SegmentWriter::CommitGroup(Group& group) {
 }
 
 Task<Status> SegmentWriter::OpenSharedSegment() {
-  shared_segment_ = index_.AllocateSegment();
-  const Result<std::shared_ptr<File>> file = co_await files_.Create(shared_segment_);
+  shared_segment_ = index_.AllocateSegment(disk_);
+  const Result<std::shared_ptr<File>> file = co_await files_.Create(GetFileNumber(shared_segment_));
   FIRN_CO_RETURN_IF_ERROR(file);
   shared_file_ = *file;
-  co_return co_await files_.SyncName(shared_segment_);
+  co_return co_await files_.SyncName(GetFileNumber(shared_segment_));
 }
 
 void SegmentWriter::SealSharedSegment() {

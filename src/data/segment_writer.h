@@ -17,7 +17,7 @@ namespace firn {
 struct ChunkWrite {
   ChunkId id;
   std::string data;
-  // For compaction: the chunk is indexed only if it is still in this segment, so that a removed one stays removed.
+  // For a copy: the chunk is indexed only if it is still in this segment, so that a removed one stays removed.
   std::optional<SegmentId> source_segment;
 };
 
@@ -25,7 +25,7 @@ struct ChunkWrite {
 // one gets a segment of its own, so that removing it frees its space without compaction.
 class SegmentWriter {
  public:
-  SegmentWriter(NumberedFiles& files, ChunkIndex& index, const SpaceGuard& space_guard);
+  SegmentWriter(NumberedFiles& files, DiskNumber disk, ChunkIndex& index, const SpaceGuard& space_guard);
 
   // Always writes, even a chunk that is present: an earlier copy may be bad.
   Task<Status> Write(std::vector<ChunkWrite> writes);
@@ -45,6 +45,7 @@ class SegmentWriter {
     std::vector<Future<Status>> waiters;
   };
 
+  bool IsStillIn(const ChunkId& id, std::optional<SegmentId> source_segment) const;
   Task<Status> WriteSmallChunks(std::vector<ChunkWrite> writes);
   Task<Status> WriteLargeChunk(ChunkWrite write);
   Task<Status> WriteOwnSegment(SegmentId segment, std::string header, std::string data);
@@ -54,6 +55,7 @@ class SegmentWriter {
   void SealSharedSegment();
 
   NumberedFiles& files_;
+  const DiskNumber disk_;
   ChunkIndex& index_;
   const SpaceGuard& space_guard_;
   std::deque<Group> groups_;

@@ -6,11 +6,10 @@
 #include "common/function.h"
 #include "common/result.h"
 #include "io/task_scope.h"
-#include "proto/data.pb.h"
 
 namespace firn {
 
-// Tracks whether a data node's disk refuses writes. Meanwhile it repeats `probe`, because a node that has been replaced
+// Tracks whether a data node's disk refuses writes. Meanwhile it repeats `probe`, because a disk that has been replaced
 // gets no other write that could show its recovery.
 class WriteMonitor {
  public:
@@ -29,11 +28,9 @@ class WriteMonitor {
   // For how long all writes have failed.
   Duration GetFailureDuration() const { return failure_start_time_ ? GetNow() - *failure_start_time_ : 0s; }
 
-  void FillStatus(pb::DataNodeStatus& status) const {
-    status.set_writes_failed(failure_count_);
-    status.set_is_failing_writes(failure_start_time_.has_value());
-    if (failure_start_time_) status.set_last_write_error(last_error_);
-  }
+  bool IsFailing() const { return failure_start_time_.has_value(); }
+  uint64_t GetFailureCount() const { return failure_count_; }
+  const std::string& GetLastError() const { return last_error_; }
 
  private:
   static constexpr Duration kProbeInterval = 2s;

@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <map>
 
 #include "common/limits.h"
 #include "runtime/corrupt_store.h"
@@ -23,6 +24,8 @@ namespace {
 constexpr size_t kMaxLogWriteSize = 256 * kKiB;
 constexpr size_t kLogThreadCount = 16;
 constexpr size_t kBulkThreadCount = 64;
+// For all other disks of a data node. Each occupies a few at most, so those that hang leave threads to the others.
+constexpr size_t kDataDiskThreadCount = 256;
 constexpr size_t kPageSize = 4 * kKiB;
 constexpr size_t kDirectAlignment = 4 * kKiB;  // A multiple of the logical block sizes of disks.
 // A log's sync waits for all that is queued at the device, so a larger write goes there one slice at a time.
@@ -31,8 +34,8 @@ constexpr size_t kMaxSliceSize = 256 * kKiB;
 constexpr size_t kPreparationSliceSize = 64 * kKiB;
 
 struct DiskPools {
-  WorkerPool log{"firn-disk-log", kLogThreadCount, LoopOptions::GetDefaultPollDuration() / 5};
-  WorkerPool bulk{"firn-disk", kBulkThreadCount, LoopOptions::GetDefaultPollDuration() / 20};
+  WorkerPool& log;
+  WorkerPool& bulk;
 };
 
 Status CheckCall(int result, std::string_view action, const std::string& path) {
@@ -207,10 +210,10 @@ Status RemoveDirectoryAtomically(const std::filesystem::path& path) {
   return error ? MakeErrnoStatus(error.value(), "cannot remove " + path.native()) : Status();
 }
 
-class LocalDisk final : public Disk {
+// The files of a directory, without key-value stores. The pools must finish their jobs before it is destroyed.
+class DirectoryDisk : public Disk {
  public:
-  LocalDisk(std::filesystem::path root, uint64_t store_memory_limit)
-      : root_(std::move(root)), store_factory_(store_memory_limit) {}
+  DirectoryDisk(std::filesystem::path root, DiskPools pools) : root_(std::move(root)), pools_(pools) {}
 
   Task<Result<std::shared_ptr<File>>> OpenFile(std::string path, OpenMode mode) override {
     return pools_.bulk.Run([this, path = root_ / path, mode]() -> Result<std::shared_ptr<File>> {
@@ -247,10 +250,29 @@ class LocalDisk final : public Disk {
     return pools_.bulk.Run([this]() -> Result<DiskSpace> {
       struct statvfs space{};
       FIRN_RETURN_IF_ERROR(CheckCall(statvfs(root_.c_str(), &space), "get the free space of", root_.native()));
-      const DiskSpace result{space.f_blocks * space.f_frsize, space.f_bavail * space.f_frsize};
-      store_factory_.SetDiskSpace(result);
-      return result;
+      return DiskSpace{space.f_blocks * space.f_frsize, space.f_bavail * space.f_frsize};
     });
+  }
+
+  Task<Result<std::unique_ptr<KeyValueStore>>> OpenStore(std::string /*path*/, StoreOptions /*options*/) override {
+    co_return pb::NOT_SUPPORTED;
+  }
+  Task<Status> RemoveStore(std::string /*path*/) override { co_return pb::NOT_SUPPORTED; }
+
+ protected:
+  const std::filesystem::path root_;
+  DiskPools pools_;
+};
+
+class LocalDisk final : public DirectoryDisk {
+ public:
+  LocalDisk(std::filesystem::path root, uint64_t store_memory_limit)
+      : DirectoryDisk(std::move(root), {log_pool_, bulk_pool_}), store_factory_(store_memory_limit) {}
+
+  Task<Result<DiskSpace>> GetSpace() override {
+    const Result<DiskSpace> space = co_await DirectoryDisk::GetSpace();
+    if (space.ok()) store_factory_.SetDiskSpace(*space);
+    co_return space;
   }
 
   Task<Result<std::unique_ptr<KeyValueStore>>> OpenStore(std::string path, StoreOptions options) override {
@@ -272,15 +294,27 @@ class LocalDisk final : public Disk {
   }
 
  private:
-  const std::filesystem::path root_;
   const RocksDbFactory store_factory_;
-  DiskPools pools_;  // Last, because its destructor waits for jobs that use the other members.
+  // Last, because their destructors wait for jobs that use the other members.
+  WorkerPool log_pool_{"firn-disk-log", kLogThreadCount, LoopOptions::GetDefaultPollDuration() / 5};
+  WorkerPool bulk_pool_{"firn-disk", kBulkThreadCount, LoopOptions::GetDefaultPollDuration() / 20};
+};
+
+struct DataDisks {
+  std::map<std::string, DirectoryDisk> disks;
+  WorkerPool pool{"firn-data-disk", kDataDiskThreadCount};
 };
 
 }  // namespace
 
 std::unique_ptr<Disk> CreateLocalDisk(std::filesystem::path root, uint64_t store_memory_limit) {
   return std::make_unique<LocalDisk>(std::move(root), store_memory_limit);
+}
+
+std::function<Disk&(const std::string& path)> CreateDataDiskSource(std::filesystem::path data_directory) {
+  return [data_directory, state = std::make_shared<DataDisks>()](const std::string& path) -> Disk& {
+    return state->disks.try_emplace(path, data_directory / path, DiskPools{state->pool, state->pool}).first->second;
+  };
 }
 
 }  // namespace firn

@@ -69,6 +69,7 @@ Result<std::unique_ptr<ServerHost>> ServerHost::Create(const ServerOptions& opti
   host->disk_ = CreateLocalDisk(options.data_directory, options.config.store_memory_limit);
   host->environment_ = {.config = options.config, .node = node->id, .disk = host->disk_.get()};
   host->environment_.data_directory = std::filesystem::absolute(options.data_directory);
+  host->environment_.get_data_disk = CreateDataDiskSource(host->environment_.data_directory);
   host->environment_.require_feature_level = std::bind_front(&LevelGuard::Require, levels);
   host->StartThreads(GetReactorCount(options, node->role), GetIoThreadCount(options, node->role),
                      options.max_direct_client_count);

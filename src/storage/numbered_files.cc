@@ -12,7 +12,6 @@ namespace firn {
 namespace {
 
 constexpr int kDirectoryShift = 12;
-constexpr size_t kMaxOpenFiles = 256;
 constexpr int kRemovalPauseFactor = 9;  // As a multiple of the time that the removal took.
 
 std::optional<uint64_t> ParseNumber(const std::string& name) {
@@ -67,8 +66,8 @@ Task<Result<std::shared_ptr<File>>> NumberedFiles::Open(uint64_t number) {
   // A removed file that stayed open would keep its space.
   if (!file.ok() || removal_count != removal_count_) co_return file;
   if (GetOpenMode(number) == Disk::OpenMode::kReadOnly) co_return file;
-  if (open_files_.size() >= kMaxOpenFiles) {
-    open_files_.erase(std::next(open_files_.begin(), static_cast<int>(GetRandom() % kMaxOpenFiles)));
+  if (open_files_.size() >= max_open_count_) {
+    open_files_.erase(std::next(open_files_.begin(), static_cast<int>(GetRandom() % max_open_count_)));
   }
   open_files_[number] = *file;
   co_return file;

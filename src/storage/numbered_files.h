@@ -18,7 +18,8 @@ enum class ReadSource { kCache, kMedium /* See File::ReadFromMedium. */ };
 // Keeps a bounded number of them open.
 class NumberedFiles {
  public:
-  NumberedFiles(Disk& disk, std::string root) : disk_(disk), root_(std::move(root)) {}
+  NumberedFiles(Disk& disk, std::string root, size_t max_open_count = 256)
+      : disk_(disk), root_(std::move(root)), max_open_count_(max_open_count) {}
   virtual ~NumberedFiles() = default;
 
   virtual std::string GetPath(uint64_t number) const;
@@ -34,6 +35,7 @@ class NumberedFiles {
 
   // The next Open looks up the name again.
   void Close(uint64_t number) { open_files_.erase(number); }
+  void CloseAll() { open_files_.clear(); }
 
   // Exactly `length` bytes. Fails with CORRUPTED if the file is absent or too short.
   Task<Result<std::string>> Read(uint64_t number, uint64_t offset, uint64_t length,
@@ -55,6 +57,7 @@ class NumberedFiles {
 
   Disk& disk_;
   const std::string root_;
+  const size_t max_open_count_;
   std::string created_directory_;
   std::map<uint64_t, std::shared_ptr<File>> open_files_;
   uint64_t removal_count_ = 0;

@@ -7,6 +7,7 @@
 #include "cli/arguments.h"
 #include "cluster/cluster_map.h"
 #include "cluster/config_file.h"
+#include "cluster/disk_paths.h"
 #include "cluster/placement.h"
 #include "cluster/units.h"
 #include "common/partitions.h"
@@ -58,7 +59,24 @@ std::string MakeAbsolute(const std::string& path) {
 // All servers and mounts share this machine's cores. A thread with several shards sleeps less and batches more.
 uint32_t GetDefaultMetaThreadCount() { return std::max(std::thread::hardware_concurrency() / kCoresPerMetaThread, 1U); }
 
+Status AddDisks(uint32_t count, NodeConfig& node) {
+  if (node.disks.size() > count) {
+    return {pb::INVALID_ARGUMENT, fmt::format("--data-disks {}: {} has {} disks; use `firn disk drain` and `remove`",
+                                              count, node.name, node.disks.size())};
+  }
+  for (const std::string& path : ListLocalDisks(count)) {
+    if (node.disks.size() < count && std::ranges::count(node.disks, path) == 0) node.disks.push_back(path);
+  }
+  return {};
+}
+
 }  // namespace
+
+std::vector<std::string> ListLocalDisks(size_t count) {
+  std::vector<std::string> paths;
+  while (paths.size() < count) paths.push_back(fmt::format("disk{}", paths.size()));
+  return paths;
+}
 
 template <typename Value>
 void UpOptions::AddQuantity(CLI::App& command, const std::string& name, Value ClusterConfig::* field,
@@ -136,6 +154,10 @@ void UpOptions::AddTo(CLI::App& command) {
         ->check(MakeRangeValidator(option.min_count, kMaxProcessCount))
         ->default_str(std::to_string(option.default_count));
   }
+  command.add_option("--data-disks", disk_count_, "Disks of each data node, at its data_dir/disk0 and following")
+      ->transform(RemoveLeadingZeros)
+      ->check(MakeRangeValidator(1, kMaxDiskCount))
+      ->default_str("1");
   AddCount(command, "--shards", &ClusterConfig::shard_count, "Metadata shards");
   command.add_option("--meta-replicas", meta_replica_count_, "Voters of each shard and of the cluster map: 3 or 5")
       ->transform(RemoveLeadingZeros)
@@ -227,6 +249,9 @@ Result<ClusterConfig> UpOptions::BuildConfig(const ClusterConfig& current) const
                   fmt::format("--feature-level {}: the cluster was created with {}; use `firn upgrade finalize`",
                               config.feature_level, current.feature_level));
   }
+  if (is_new && disk_count_ && config.feature_level < kDataDisksLevel)
+    return Status(pb::INVALID_ARGUMENT,
+                  fmt::format("--data-disks needs --feature-level {} or higher", kDataDisksLevel));
   if (meta_replica_count_) {
     // Only the running cluster knows its level.
     const auto is_meta_node = [](const NodeConfig& node) { return node.role == kMetaRole && !node.is_removed; };
@@ -245,6 +270,7 @@ Result<ClusterConfig> UpOptions::BuildConfig(const ClusterConfig& current) const
     }
   }
   for (NodeConfig& node : config.nodes) {
+    if (node.role == kDataRole && disk_count_) FIRN_RETURN_IF_ERROR(AddDisks(*disk_count_, node));
     if (node.role != kArchiveRole) continue;
     for (const auto& apply_change : backend_changes_) apply_change(node.archive);
   }

@@ -40,11 +40,15 @@ class UpOptions {
   std::optional<uint32_t> mount_count_;
   bool has_metrics_ = false;
   std::optional<uint32_t> meta_replica_count_;
+  std::optional<uint32_t> disk_count_;
   std::map<Role, std::optional<uint32_t>> node_counts_;
   std::vector<std::function<void(ClusterConfig&)>> changes_;
   std::vector<std::function<void(ArchiveBackendConfig&)>> backend_changes_;  // For each archive node.
 };
 
 inline constexpr uint32_t kDefaultMountCount = 2;
+
+// "disk0" and so on.
+std::vector<std::string> ListLocalDisks(size_t count);
 
 }  // namespace firn

@@ -18,6 +18,7 @@ Process::Process(World& world, ProcessOptions options)
   group_.is_abort_expected = [this](std::string_view message) {
     return are_aborts_allowed_ || (disk_.HasInjectedFault() && !message.starts_with("check failed"));
   };
+  environment_.get_data_disk = [this](const std::string& path) -> Disk& { return GetDataDisk(path); };
   group_.handle_abort = [this] { HandleAbort(); };
   for (size_t reactor = 0; reactor < options.reactor_count; ++reactor) {
     SimLoop& loop = loops_.emplace_back(world.GetScheduler(), group_);
@@ -28,6 +29,18 @@ Process::Process(World& world, ProcessOptions options)
   environment_.log_reactor = {&loop, &networks_.emplace_back(world.GetFabric(), *this, loop)};
 }
 
+SimDisk& Process::GetDataDisk(const std::string& path) {
+  const auto [entry, is_new] = data_disks_.try_emplace(path, disk_.GetRandomSource());
+  if (is_new) entry->second.GetConditions() = disk_.GetConditions();
+  return entry->second;
+}
+
+std::vector<SimDisk*> Process::ListDisks() {
+  std::vector<SimDisk*> disks = {&disk_};
+  for (auto& [path, disk] : data_disks_) disks.push_back(&disk);
+  return disks;
+}
+
 void Process::Spawn(Task<> task, size_t reactor) {
   FIRN_CHECK(IsRunning(), "{} is down", GetName());
   loops_[reactor].Post([this, task = std::move(task)]() mutable { state_->tasks.Spawn(std::move(task)); });
@@ -35,7 +48,7 @@ void Process::Spawn(Task<> task, size_t reactor) {
 
 void Process::Crash(UnsyncedFate fate) {
   Stop();
-  disk_.LosePower(fate);
+  for (SimDisk* disk : ListDisks()) disk->LosePower(fate);
 }
 
 void Process::Kill() {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -47,6 +48,10 @@ class Process {
     return reactor_key == kLogReactorKey ? networks_.back() : networks_[reactor_key % GetReactorCount()];
   }
   SimDisk& GetDisk() { return disk_; }
+  // One of a data node's further disks. It is created at its first use, with the conditions of GetDisk.
+  SimDisk& GetDataDisk(const std::string& path);
+  // GetDisk, and then those.
+  std::vector<SimDisk*> ListDisks();
   // Empty unless the process is an archive node that connects to it.
   SimObjectStore& GetObjectStore() { return object_store_; }
   Environment& GetEnvironment() { return environment_; }
@@ -118,6 +123,7 @@ class Process {
   std::deque<SimLoop> loops_;  // Of the reactors, and then of a metadata node's log.
   std::deque<SimNetwork> networks_;
   SimDisk disk_;
+  std::map<std::string, SimDisk> data_disks_;
   SimObjectStore object_store_{disk_.GetRandomSource()};
   Environment environment_;
   Status start_status_;

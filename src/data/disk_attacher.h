@@ -1,0 +1,58 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "data/disk_set.h"
+
+namespace firn {
+
+// Watches the paths of a data node's disks, attaches the disk that each holds, and applies the operator's changes.
+//
+// A disk is recognized by the name of its top directory, which has the cluster, the node and a random id. A path is
+// formatted only if the index has never seen a disk there, or on the operator's command.
+class DiskAttacher {
+ public:
+  DiskAttacher(const Environment& environment, ChunkIndex& index, DiskSet& disks);
+
+  // Returns once the disks that answer have been replayed.
+  Task<> Start();
+
+  pb::DiskList ListDisks();
+  Task<Status> ChangeDisk(const pb::ChangeDiskRequest& request);
+
+ private:
+  struct Slot {
+    bool may_add_disk = false;
+    Status error;  // Of the last attempt to attach.
+    bool has_finished_attempt = false;
+    TaskScope tasks;
+  };
+
+  Slot& StartSlot(const std::string& path, bool may_add_disk);
+  Task<> WatchPath(std::string path, Slot& slot);
+  Task<Status> AttachDisk(const std::string& path, bool may_add_disk);
+  // The node's disk that has one of the directories `names`, if any. Updates its path.
+  Result<DataDisk*> FindKnownDisk(const std::string& path, const std::vector<std::string>& names);
+  // The id of the disk at `path`, which is formatted if `names` is empty.
+  Task<Result<uint64_t>> ClaimDisk(const std::string& path, const std::vector<std::string>& names);
+  std::string GetDirectoryName(uint64_t id) const { return fmt::format("{}{:016x}", name_prefix_, id); }
+  Status RequireLevel() const;
+
+  Task<Status> AddDisk(std::string path);
+  Task<Status> ReplaceDisk(std::string path);
+  Status DrainDisk(DataDisk& disk);
+  Status RemoveDisk(DataDisk& disk, bool is_forced);
+  Status CheckOtherDiskIsActive(const DataDisk& disk);
+  pb::DiskStatus DescribeDisk(DataDisk& disk);
+
+  const Environment& environment_;
+  ChunkIndex& index_;
+  DiskSet& disks_;
+  const std::string name_prefix_;
+  bool has_started_ = false;
+  Notifier attempt_finished_;
+  std::map<std::string, Slot> slots_;  // By path, without the data directory.
+};
+
+}  // namespace firn
