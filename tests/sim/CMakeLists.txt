@@ -4,6 +4,7 @@ target_link_libraries(firn_sim firn_sim_runtime firn_meta firn_mover firn_client
 
 add_test(NAME sim_seeds COMMAND firn_sim --seed 1 --count 300 --jobs 8)
 add_test(NAME sim_backend_seeds COMMAND firn_sim --backend --seed 1 --count 80 --jobs 8)
+add_test(NAME sim_disk_seeds COMMAND firn_sim --disks --seed 1 --count 60 --jobs 8)
 add_test(NAME sim_split_seeds COMMAND firn_sim --split --seed 1 --count 120 --jobs 8)
 
 # Separate executions have different addresses, and so different iteration orders of hash containers.

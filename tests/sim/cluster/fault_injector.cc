@@ -59,6 +59,10 @@ void FaultInjector::Start() {
     enabled_faults_ = {&Self::DegradeBackends, &Self::DegradeBackends};
     faults.push_back(&Self::DamageBackend);
   }
+  if (context_.scenario.has_data_disks) {
+    enabled_faults_.insert(enabled_faults_.end(), {&Self::UnmountDataDisk, &Self::DrainDataDisk});
+    faults.push_back(&Self::HangDataDisk);
+  }
   enabled_faults_.push_back(random_.Choose(faults));
   std::ranges::copy_if(faults, std::back_inserter(enabled_faults_), [this](Fault) { return random_.Draw(0.5); });
   // With membership changes, a group may have fewer voters.
@@ -89,7 +93,7 @@ void FaultInjector::RestartAllServers() {
 void FaultInjector::WipeServer(Process& server) {
   LogFault("wiped disk", server);
   server.Crash();
-  server.GetDisk().Wipe();
+  for (SimDisk* disk : server.ListDisks()) disk->Wipe();
   server.Start();
 }
 
@@ -363,7 +367,8 @@ Task<> FaultInjector::JumpWallClock() {
 
 Task<> FaultInjector::DegradeDisk() {
   Process& server = ChooseServer();
-  DiskConditions& conditions = server.GetDisk().GetConditions();
+  SimDisk& disk = ChooseDisk(server);
+  DiskConditions& conditions = disk.GetConditions();
   const absl::Cleanup undo = [&] { conditions = context_.scenario.disk; };
   switch (random_.GetBelow(4)) {
     case 0:
@@ -372,7 +377,7 @@ Task<> FaultInjector::DegradeDisk() {
       LogFault("slow disk", server);
       break;
     case 1:
-      conditions.capacity_bytes = server.GetDisk().GetUsedBytes() + random_.GetBelow(4 * kKiB);
+      conditions.capacity_bytes = disk.GetUsedBytes() + random_.GetBelow(4 * kKiB);
       context_.monitor.NoteFullDisk();
       has_shrunk_data_disk_ |= server.GetRole() == kDataRole;
       LogFault("full disk", server);
@@ -390,7 +395,8 @@ Task<> FaultInjector::DegradeDisk() {
 
 Task<> FaultInjector::ReplaceDisk() {
   Process* server = ChooseServerToDamage();
-  if (server == nullptr) co_return;
+  // Without its index a node would format the empty mount point, and an operator would have to replace that disk.
+  if (server == nullptr || unmounting_servers_.contains(server)) co_return;
   const bool is_wiped = random_.Draw(0.4);
   LogFault(is_wiped ? "wiped disk" : "rolled-back disk", *server);
   server->Crash();
@@ -404,7 +410,7 @@ Task<> FaultInjector::ReplaceDisk() {
 Task<> FaultInjector::CorruptDisk() {
   Process* server = ChooseServerToDamage();
   if (server == nullptr) co_return;
-  SimDisk& disk = server->GetDisk();
+  SimDisk& disk = ChooseDisk(*server);
   if (server->GetRole() == kMetaRole) corrupted_meta_nodes_.insert(server->GetNodeId());
   if (random_.Draw(0.3)) {
     LogFault("failing reads", *server);

@@ -5,6 +5,7 @@
 #include <set>
 #include <vector>
 
+#include "proto/data_disks.pb.h"
 #include "sim/cluster/workload.h"
 #include "sim/runtime/slow_process.h"
 
@@ -83,6 +84,10 @@ class FaultInjector {
   Task<> DegradeDisk();
   Task<> ReplaceDisk();
   Task<> CorruptDisk();
+  Task<> UnmountDataDisk();
+  Task<> HangDataDisk();
+  Task<> DrainDataDisk();
+  static Task<> SendDiskChange(Network& network, NodeId node, pb::ChangeDiskRequest request);
   Task<> DivergeReplica();
   Task<> FailClient();
   Task<> KeepClientSlow(const Process& process);
@@ -94,6 +99,8 @@ class FaultInjector {
   bool IsSpared(const Process& server) const;
   Process& ChooseServer();
   Process* ChooseServerToDamage();
+  const std::vector<std::string>& GetDiskPaths(const Process& server) const;
+  SimDisk& ChooseDisk(Process& server);
   Duration DrawDuration();
   Task<> KeepDown(Process& server);
   Task<> KeepPaused(Process& process, Duration duration);
@@ -120,6 +127,8 @@ class FaultInjector {
   Notifier message_sent_;
   Process* next_victim_ = nullptr;
   std::map<Role, const Process*> damaged_servers_;
+  std::set<const Process*> unmounting_servers_;
+  Process* disk_operator_ = nullptr;
   bool has_diverged_replica_ = false;
   bool has_corrupted_archive_ = false;
   bool has_shrunk_data_disk_ = false;

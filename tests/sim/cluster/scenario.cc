@@ -192,6 +192,23 @@ void AddBackend(Random& random, Scenario& scenario) {
   }
 }
 
+void AddDataDisks(Random& random, Scenario& scenario) {
+  ClusterConfig& config = scenario.config;
+  scenario.has_data_disks = true;
+  config.feature_level = GetHighestFeatureLevel();
+  config.max_inline_file_size = 0;
+  if (random.Draw(0.8)) scenario.faultiest_role = kDataRole;
+  if (random.Draw(0.5)) {
+    const auto id = static_cast<NodeId>(config.nodes.size() + 1);
+    config.nodes.push_back({id, fmt::format("data-{}", id), kDataRole, fmt::format("data:{}", id), "",
+                            /*is_added=*/config.nodes.back().is_added});
+  }
+  for (NodeConfig& node : config.nodes) {
+    if (node.role != kDataRole) continue;
+    for (uint64_t count = random.GetBetween(2, 4); count > 0; --count) node.disks.push_back(fmt::format("/d{}", count));
+  }
+}
+
 void ForceSplits(Random& random, Scenario& scenario) {
   scenario.config.split_name_count = random.ChooseOneOf({1, 2, 4});
   scenario.config.shard_count = std::max(scenario.config.shard_count, 2U);

@@ -41,6 +41,7 @@ struct Scenario {
   uint32_t max_shard_count = 0;
   Duration mean_repack_interval{};  // Of the operator's requests to repack or retire volumes. 0 for none.
 
+  bool has_data_disks = false;
   bool has_backend = false;  // Of all archive nodes.
   BackendConditions backend;
 
@@ -70,6 +71,8 @@ Scenario DrawScenario(Random& random);
 void MaximizeContention(Random& random, Scenario& scenario);
 // Gives the archive nodes of `scenario` a back end.
 void AddBackend(Random& random, Scenario& scenario);
+// Gives the data nodes unequal numbers of disks, and most of the faults.
+void AddDataDisks(Random& random, Scenario& scenario);
 
 // Changes `scenario` so that most directories are split during the faults, and then gain names on other shards.
 void ForceSplits(Random& random, Scenario& scenario);

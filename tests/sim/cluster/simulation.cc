@@ -50,6 +50,7 @@ Scenario DrawAndStartServers(World& world, SimulationOptions options) {
   Scenario scenario = DrawScenario(world.GetRandom());
   if (options.is_contended) MaximizeContention(world.GetRandom(), scenario);
   if (options.has_backend) AddBackend(world.GetRandom(), scenario);
+  if (options.has_data_disks) AddDataDisks(world.GetRandom(), scenario);
   if (options.splits_directories) ForceSplits(world.GetRandom(), scenario);
   spdlog::warn("{}", scenario.ToString());
   world.GetScheduler().SetPreemptionProbability(scenario.preemption_probability);

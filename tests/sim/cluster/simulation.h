@@ -21,6 +21,7 @@ struct Statistics {
 struct SimulationOptions {
   bool is_contended = false;        // See MaximizeContention.
   bool has_backend = false;         // See AddBackend.
+  bool has_data_disks = false;      // See AddDataDisks.
   bool splits_directories = false;  // See ForceSplits.
 };
 

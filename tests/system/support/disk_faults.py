@@ -20,18 +20,18 @@ class DiskFaults:
         ]
 
     def inject(self, fault, value, *processes):
-        return self._inject_at(fault, value, [process.data_dir for process in processes])
+        return self.inject_at(fault, value, [process.data_dir for process in processes])
 
     def fail_segment_syncs(self, process):
         """The index of the data node stays writable, so its process goes on."""
-        return self._inject_at("fail_sync", errno.EIO, [Path(process.data_dir) / "segments"])
+        return self.inject_at("fail_sync", errno.EIO, [Path(process.data_dir) / "segments"])
 
     def delay_replies(self, milliseconds):
         """Stalls each mount between making a reply and writing it to the kernel."""
-        return self._inject_at("slow_reply", milliseconds, ["/dev/fuse"])
+        return self.inject_at("slow_reply", milliseconds, ["/dev/fuse"])
 
     @contextlib.contextmanager
-    def _inject_at(self, fault, value, paths):
+    def inject_at(self, fault, value, paths):
         staging_path = self._control_path.with_suffix(".new")
         staging_path.write_text("".join(f"{fault} {value} {path}\n" for path in paths))
         staging_path.rename(self._control_path)
