@@ -20,6 +20,12 @@ constexpr uint64_t kBacklogStep = 8 * kMiB;
 // The fast tier's capacity would dip, and files would be released, if it fell before the placement has followed.
 constexpr Duration kPlacementDelay = 10s;
 
+uint64_t GetStoredSize(const std::vector<ChunkWrite>& writes) {
+  uint64_t size = 0;
+  for (const ChunkWrite& write : writes) size += GetChunkHeaderSize(write.data.size()) + write.data.size();
+  return size;
+}
+
 }  // namespace
 
 std::vector<std::string> ListConfiguredDisks(const Environment& environment) {
@@ -91,11 +97,11 @@ Status DiskSet::CheckIndexIsComplete() const {
   return {};
 }
 
-DataDisk* DiskSet::ChooseDisk(std::span<DataDisk* const> excluded) {
+DataDisk* DiskSet::ChooseDisk(uint64_t size, std::span<DataDisk* const> excluded) {
   const TimePoint now = GetNow();
-  const auto get_rank = [now](const DataDisk& disk) {
+  const auto get_rank = [now, size](const DataDisk& disk) {
     return std::tuple(!disk.IsWorking(), disk.IsStalled(), disk.refusal_time + kRefusalDuration > now,
-                      disk.pending_bytes / kBacklogStep, disk.GetFill(static_cast<int64_t>(disk.pending_bytes)));
+                      disk.pending_bytes / kBacklogStep, disk.GetFill(static_cast<int64_t>(disk.pending_bytes + size)));
   };
   DataDisk* best = nullptr;
   for (DataDisk& disk : disks_ | std::views::values) {
@@ -106,16 +112,17 @@ DataDisk* DiskSet::ChooseDisk(std::span<DataDisk* const> excluded) {
 }
 
 Task<Status> DiskSet::Write(std::vector<ChunkWrite> writes) {
+  const uint64_t size = GetStoredSize(writes);
   Status status;
   std::vector<DataDisk*> tried_disks;
-  while (DataDisk* disk = ChooseDisk(tried_disks)) {
+  while (DataDisk* disk = ChooseDisk(size, tried_disks)) {
     if (!tried_disks.empty() && !disk->IsWorking()) break;
     status = co_await WriteToDisk(*disk, writes);
     if (status.ok()) co_return status;
     tried_disks.push_back(disk);
     if (!writes.empty()) continue;
     // The caller gives up on NO_SPACE, and repeats the write after other errors.
-    const DataDisk* other = ChooseDisk(tried_disks);
+    const DataDisk* other = ChooseDisk(size, tried_disks);
     const bool has_space = other != nullptr && other->GetAvailableBytes() >= kMaxChunkSize;
     co_return status.code() == pb::NO_SPACE&& has_space ? Status(pb::UNAVAILABLE, status.message()) : status;
   }
@@ -123,8 +130,7 @@ Task<Status> DiskSet::Write(std::vector<ChunkWrite> writes) {
 }
 
 Task<Status> DiskSet::WriteToDisk(DataDisk& disk, std::vector<ChunkWrite>& writes) {
-  uint64_t size = 0;
-  for (const ChunkWrite& write : writes) size += GetChunkHeaderSize(write.data.size()) + write.data.size();
+  const uint64_t size = GetStoredSize(writes);
   disk.pending_bytes += size;
   const absl::Cleanup subtract = [&disk, size] { disk.pending_bytes -= size; };
   Status status = co_await disk.GetSegments().GetSpaceGuard().Admit(size);

@@ -33,8 +33,6 @@ class DiskSet {
   // Fails if a disk may have chunks that the index lacks, unless it has been absent for replacement_delay.
   Status CheckIndexIsComplete() const;
 
-  // The active and open disk, other than `excluded`, that should take the next write, or null.
-  DataDisk* ChooseDisk(std::span<DataDisk* const> excluded);
   // Succeeds once all of `writes` are durable. Fails with NO_SPACE if they would use the reserve of each disk.
   Task<Status> Write(std::vector<ChunkWrite> writes);
   // Leaves `writes` unchanged if `disk` does not admit them.
@@ -51,6 +49,8 @@ class DiskSet {
 
  private:
   DataDisk& CreateDisk(DiskNumber number);
+  // The active and open disk, other than `excluded`, that should take `size` bytes, or null.
+  DataDisk* ChooseDisk(uint64_t size, std::span<DataDisk* const> excluded);
   bool IsOverdue(const DataDisk& disk) const;
 
   const Environment& environment_;

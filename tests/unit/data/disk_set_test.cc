@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "common/disk_reserve.h"
 #include "data/disk_methods.h"
 #include "unit/data/data_cluster.h"
 
