@@ -83,11 +83,11 @@ groups:
           summary: "{{ $labels.instance }} had a damaged replica of shard {{ $labels.shard }}; check its disk and memory"
           runbook: runbook.md#a-corrupt-store
       - alert: FirnDataDiskFailing
-        expr: firn_data_is_failing_writes > 0
+        expr: firn_data_is_failing_writes > 0 or firn_data_failed_disk_count > 0
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} cannot write to its disk; run firn status"
+          summary: "{{ $labels.instance }} has a disk that fails; run firn status"
           runbook: runbook.md#a-dead-node
       - alert: FirnDegradedReleaseAllowed
         expr: max(firn_maintenance_allows_degraded_release) > 0

@@ -118,5 +118,24 @@ TEST(ConfigFileTest, ChecksTheNodes) {
   }
 }
 
+TEST(ConfigFileTest, DisksAreValidatedAndEditedInPlace) {
+  const std::string nodes =
+      "cluster_id = \"c\"\r\n[[nodes]]\r\nid = 1\r\nname = \"m\"\r\nrole = \"meta\"\r\naddress = \"h:1\"\r\n"
+      "[[nodes]]\r\nid = 2\r\nname = \"d\"\r\nrole = \"data\"\r\naddress = \"h:2\"\r\n";
+  const auto list_disks = [](const std::string& text) { return ParseConfig(text, "file")->nodes[1].disks; };
+  EXPECT_THAT(list_disks(*SetDiskListed(nodes, 2, "/a/", true)), testing::ElementsAre(".", "/a"));
+  const std::string text =
+      *SetDiskListed("\xef\xbb\xbf" + nodes + "disks = [\"/\u00e4\", '/b/']  # kept\r\n", 2, "/b", false);
+  EXPECT_THAT(list_disks(text), testing::ElementsAre("/\u00e4"));
+  EXPECT_THAT(text, testing::EndsWith("]  # kept\r\n"));
+  for (const auto& [value, message] : {std::pair("[]", "one or more strings"),
+                                       {"\"/a\"", "one or more strings"},
+                                       {"[\"/a\", \"/a/\"]", "listed twice"},
+                                       {"[\"/srv/*\"]", "is a pattern"},
+                                       {"[\"a/../..\"]", "inside the data directory"}}) {
+    EXPECT_THAT(ParseConfig(nodes + "disks = " + value, "file").status().message(), testing::HasSubstr(message));
+  }
+}
+
 }  // namespace
 }  // namespace firn

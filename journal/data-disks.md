@@ -1,0 +1,71 @@
+# Many disks in one data node, and placement by capacity
+
+## The problem
+
+A data node was one directory, and rendezvous hashing gave every node the same share.
+
+| Trial | Result |
+| --- | --- |
+| Three servers of 60 disks | 180 processes and certificates, and 1,332 sockets in one mount |
+| A node of 128 MiB beside three of 512 MiB | The capacity fell to a third, and over half of the files were released |
+| 200 equal nodes | The fullest had 1.32 times the mean |
+
+## Are disks in the cluster map?
+
+Only the last option was built. The others were rejected on these arguments.
+
+| Option | Why not, or why |
+| --- | --- |
+| Each disk is a placement target, as in Ceph | 5,000 disks need over 65,536 groups, so the group of every stored chunk changes. Each disk event is a new map for 3,000 clients. Each request names a disk. It does rebuild a disk through all nodes' links. |
+| The node chooses the disk, and each disk has its own index | RocksDB is read on the event loop and aborts on an error, so one hanging or failing disk would stop all 60. A read would ask 60 indexes. And a deletion must not be durable before the history position that allowed it, which is free only within one store. |
+| The node chooses, with one index in the data directory | Chosen. The high 16 bits of a segment's id name the disk, and 0 is the data directory, so old indexes are valid as they are. No request changed. |
+
+The one index also says exactly what a failed disk had. So its repair scans the local index, not the shards, and a read of such a
+chunk gives an I/O error instead of "not found". The price is an SSD for each server, and reading all disks if it is lost.
+
+## From groups to nodes
+
+The plan had been 65,536 groups with weighted rendezvous hashing. By arithmetic that misses the goal: 1,000 nodes would have 197 groups each, with a
+standard deviation of 7%, and small nodes fewer. Taking the top three of a weighted draw also gives large nodes less than their share.
+
+An explicit table has no variance. Giving each replica to the node that is emptiest afterwards leaves the fullest about half a group above its
+share, so 4,096 groups suffice, and no stored chunk changes its group. The first table starts from the hashed placement.
+
+| Disks of 4 to 22 TB, 10 racks | Nodes | Fullest by hashing | By the table | Map | One plan | Replicas moved for added capacity; its share |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1,020 | 17 | 3.63 | 1.001 | 13,195 B | 2.3 ms | 78; 84.8 |
+| 1,000 | 200 | 4.03 | 1.007 | 27,091 B | 3.9 ms | 21; 21.4 |
+| 1,000 | 1,000 | 7.16 | 1.033 | 77,328 B | 10.3 ms | 23; 23.0 |
+| 5,040 | 84 | 4.09 | 1.004 | 16,727 B | 3.2 ms | 17; 17.5 |
+| 5,000 | 500 | 5.18 | 1.017 | 48,316 B | 6.0 ms | 4; 4.5 |
+
+The times are CPU time of one run on a busy machine. The table takes 12 to 24 KB, and the rest is the list of nodes. An earlier placement is
+stored as its difference from the next, because several can be pending. Up to 16 equal nodes keep hashing until something changes, so a
+new cluster still commits no map.
+
+Not done: the table could let a failed disk's groups go to other nodes at once. They would be the node's groups, not the disk's, so the
+node would still have to fetch most of what it lost.
+
+## What a disk is
+
+| Option | Why not, or why |
+| --- | --- |
+| A marker file, checked every second | In between, the node would write segments into a bare mount point, or over the equally numbered ones of a disk that was swapped in. |
+| An open descriptor of the directory | It keeps the operator from unmounting a dead disk. |
+| A top directory whose name has the cluster, the node and a random id | Chosen. No path of this disk exists on any other, so the wrong disk cannot be written. "No such file" counts only if that directory can be listed. |
+
+A path is formatted only if the index has never seen it. A removed disk therefore keeps a record, and a disk that moves leaves one behind.
+
+I had meant to detect an old disk by a generation number. It is not needed: the index has each chunk's file, size and checksums, so what
+is missing is found like any damage. The reverse case, files that the index has forgotten, would have leaked. They are replayed, and so quarantined.
+
+**Hangs.** The timeout counts ticks of the event loop, not time, or a paused process would fail all its disks. It counts only while
+an operation runs, or a long queue on a healthy disk would. A disk is attached again only once its abandoned operations have returned.
+
+**Capacity.** The planner and the tiering policy both read a node's capacity, and the policy is faster. Half of a node's
+capacity under its old share would halve the tier for a second, and release files. So the policy sees a loss 10 s later than the planner.
+
+## What the tests found
+
+- 60 unequal disks, 9% full: the fullest had 1.18 times the mean when a write went to the disk that was emptiest before it. The
+  choice now counts the write itself, as the table does.
