@@ -55,6 +55,8 @@ node would still have to fetch most of what it lost.
 | A top directory whose name has the cluster, the node and a random id | Chosen. No path of this disk exists on any other, so the wrong disk cannot be written. "No such file" counts only if that directory can be listed. |
 
 A path is formatted only if the index has never seen it. A removed disk therefore keeps a record, and a disk that moves leaves one behind.
+My first version formatted a bare mount point whenever the index was lost too. A start now attaches first, and formats nothing if it has
+found chunks on a disk that the index did not know.
 
 I had meant to detect an old disk by a generation number. It is not needed: the index has each chunk's file, size and checksums, so what
 is missing is found like any damage. The reverse case, files that the index has forgotten, would have leaked. They are replayed, and so quarantined.

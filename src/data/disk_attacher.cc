@@ -12,6 +12,7 @@ namespace firn {
 namespace {
 
 constexpr std::string_view kDirectoryPrefix = "firn-disk.";
+constexpr uint64_t kUnknownId = 0;
 constexpr Duration kCheckInterval = 1s;
 // For a path to answer. A replay may take longer.
 constexpr Duration kAttemptTimeout = 5s;
@@ -47,8 +48,25 @@ Task<> DiskAttacher::Start() {
     if (record.state() != pb::DiskRecord::REMOVED || paths.contains(record.path())) paths[record.path()] = false;
   }
   paths.erase(std::string(kDataDirectoryPath));
+  const DiskNumber last_known_number = index_.GetDisks().rbegin()->first;
   for (const auto& [path, is_new] : paths) StartSlot(path, is_new);
+  co_await WaitForAttempts();
 
+  // If a disk that the index did not know has chunks, an empty path may be the mount point of another such disk.
+  const bool has_lost_index = std::ranges::any_of(index_.GetDisks(), [last_known_number](const auto& entry) {
+    return entry.first > last_known_number && entry.second.chunk_count() > 0;
+  });
+  may_format_ = true;
+  for (const auto& [path, is_new] : paths) {
+    if (!is_new || disks_.FindDisk(path) != nullptr) continue;
+    if (has_lost_index) disks_.AddDisk(kUnknownId, path);
+    if (slots_.contains(path) && slots_.at(path).has_finished_attempt) StartSlot(path, is_new);
+  }
+  co_await WaitForAttempts();
+  has_started_ = true;
+}
+
+Task<> DiskAttacher::WaitForAttempts() {
   const TimePoint deadline = GetNow() + kAttemptTimeout;
   const auto is_awaited = [&](const auto& entry) {
     DataDisk* disk = disks_.FindDisk(entry.first);
@@ -56,16 +74,14 @@ Task<> DiskAttacher::Start() {
     return !entry.second.has_finished_attempt && (is_replaying || GetNow() < deadline);
   };
   while (std::ranges::any_of(slots_, is_awaited)) co_await attempt_finished_.Wait(GetNow() + kCheckInterval);
-  has_started_ = true;
 }
 
-DiskAttacher::Slot& DiskAttacher::StartSlot(const std::string& path, bool may_add_disk) {
+void DiskAttacher::StartSlot(const std::string& path, bool may_add_disk) {
   slots_.erase(path);
   Slot& slot = slots_[path];
   slot.may_add_disk = may_add_disk;
   slot.error = {pb::IO_ERROR, "the directory has not answered yet"};
   slot.tasks.Spawn(WatchPath(path, slot));
-  return slot;
 }
 
 Task<> DiskAttacher::WatchPath(std::string path, Slot& slot) {
@@ -75,7 +91,7 @@ Task<> DiskAttacher::WatchPath(std::string path, Slot& slot) {
       std::ignore = co_await disk->MeasureSpace();
     } else {
       const Status status = co_await AttachDisk(path, slot.may_add_disk);
-      if (!status.ok() && (!slot.has_finished_attempt || status.message() != slot.error.message()))
+      if (!status.ok() && status.code() != pb::BUSY && status.message() != slot.error.message())
         spdlog::error("cannot use the disk {}: {}", path, status.message());
       slot.error = status;
       slot.has_finished_attempt = true;
@@ -131,7 +147,12 @@ Result<DataDisk*> DiskAttacher::FindKnownDisk(const std::string& path, const std
   if (expected != nullptr && is_present(*expected)) return expected;
   const auto disks = disks_.GetDisks() | std::views::values;
   const auto found = std::ranges::find_if(disks, is_present);
-  if (found == disks.end()) return static_cast<DataDisk*>(nullptr);
+  if (found == disks.end()) {
+    const std::optional<uint64_t> id = FindOwnId(names);
+    if (!id || expected == nullptr || expected->GetRecord().id() != kUnknownId) return static_cast<DataDisk*>(nullptr);
+    index_.EditDisk(expected->GetNumber(), [&id](pb::DiskRecord& record) { record.set_id(*id); });
+    return expected;
+  }
 
   DataDisk& disk = *found;
   const std::string earlier_path = disk.GetRecord().path();
@@ -140,7 +161,7 @@ Result<DataDisk*> DiskAttacher::FindKnownDisk(const std::string& path, const std
   spdlog::warn("the disk of {} is now at {}", earlier_path, path);
   // The earlier path keeps a record, so that it is not formatted if it is a bare mount point now.
   if (expected == nullptr) {
-    expected = &disks_.AddDisk(0, path);
+    expected = &disks_.AddDisk(kUnknownId, path);
     disks_.SetState(*expected, pb::DiskRecord::REMOVED);
     slots_.erase(earlier_path);
   }
@@ -148,17 +169,23 @@ Result<DataDisk*> DiskAttacher::FindKnownDisk(const std::string& path, const std
   return &disk;
 }
 
-Task<Result<uint64_t>> DiskAttacher::ClaimDisk(const std::string& path, const std::vector<std::string>& names) {
-  if (index_.GetDisks().size() > kMaxDiskNumber)
-    co_return Status(pb::INVALID_ARGUMENT, fmt::format("the node has had {} disks already", kMaxDiskNumber));
+std::optional<uint64_t> DiskAttacher::FindOwnId(const std::vector<std::string>& names) const {
   for (const std::string& name : names) {
     uint64_t id = 0;
     if (name.starts_with(name_prefix_) && absl::SimpleHexAtoi(name.substr(name_prefix_.size()), &id) &&
         name == GetDirectoryName(id))
-      co_return id;
+      return id;
   }
+  return std::nullopt;
+}
+
+Task<Result<uint64_t>> DiskAttacher::ClaimDisk(const std::string& path, const std::vector<std::string>& names) {
+  if (index_.GetDisks().size() > kMaxDiskNumber)
+    co_return Status(pb::INVALID_ARGUMENT, fmt::format("the node has had {} disks already", kMaxDiskNumber));
+  if (const std::optional<uint64_t> id = FindOwnId(names)) co_return *id;
   if (!names.empty()) co_return Status(pb::INVALID_ARGUMENT, DescribeContent(names) + "; a new disk must be empty");
   FIRN_CO_RETURN_IF_ERROR(RequireLevel());
+  if (!may_format_) co_return Status(pb::BUSY, "the node is starting");
   const uint64_t id = GetRandom();
   FIRN_CO_RETURN_IF_ERROR(co_await environment_.get_data_disk(path).CreateDirectory(GetDirectoryName(id)));
   // Another path may lead to the same directory.
@@ -273,8 +300,7 @@ Task<Status> DiskAttacher::ReplaceDisk(std::string path) {
   if (disk == nullptr) co_return Status(pb::CANCELED, "another command has removed " + path);
   if (std::ranges::count(*names, GetDirectoryName(disk->GetRecord().id())) > 0)
     co_return Status(pb::INVALID_ARGUMENT, path + " still has the present disk; mount an empty one there first");
-  const auto is_own = [this](const std::string& name) { return name.starts_with(name_prefix_); };
-  if (!names->empty() && std::ranges::none_of(*names, is_own)) {
+  if (!names->empty() && !FindOwnId(*names)) {
     co_return Status(pb::INVALID_ARGUMENT,
                      fmt::format("{}: {}; a new disk must be empty", path, DescribeContent(*names)));
   }

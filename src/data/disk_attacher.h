@@ -10,7 +10,7 @@ namespace firn {
 // Watches the paths of a data node's disks, attaches the disk that each holds, and applies the operator's changes.
 //
 // A disk is recognized by the name of its top directory, which has the cluster, the node and a random id. A path is
-// formatted only if the index has never seen a disk there, or on the operator's command.
+// formatted only on the operator's command, or if the index has never seen a disk there and has not been lost.
 class DiskAttacher {
  public:
   DiskAttacher(const Environment& environment, ChunkIndex& index, DiskSet& disks);
@@ -29,11 +29,13 @@ class DiskAttacher {
     TaskScope tasks;
   };
 
-  Slot& StartSlot(const std::string& path, bool may_add_disk);
+  Task<> WaitForAttempts();
+  void StartSlot(const std::string& path, bool may_add_disk);
   Task<> WatchPath(std::string path, Slot& slot);
   Task<Status> AttachDisk(const std::string& path, bool may_add_disk);
   // The node's disk that has one of the directories `names`, if any. Updates its path.
   Result<DataDisk*> FindKnownDisk(const std::string& path, const std::vector<std::string>& names);
+  std::optional<uint64_t> FindOwnId(const std::vector<std::string>& names) const;
   // The id of the disk at `path`, which is formatted if `names` is empty.
   Task<Result<uint64_t>> ClaimDisk(const std::string& path, const std::vector<std::string>& names);
   std::string GetDirectoryName(uint64_t id) const { return fmt::format("{}{:016x}", name_prefix_, id); }
@@ -50,6 +52,7 @@ class DiskAttacher {
   ChunkIndex& index_;
   DiskSet& disks_;
   const std::string name_prefix_;
+  bool may_format_ = false;  // Not before the start knows whether the index was lost.
   bool has_started_ = false;
   Notifier attempt_finished_;
   std::map<std::string, Slot> slots_;  // By path, without the data directory.

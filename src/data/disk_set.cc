@@ -70,8 +70,10 @@ bool DiskSet::AllowsDisks() const {
 }
 
 bool DiskSet::IsActive(const DataDisk& disk) const {
-  return disk.GetRecord().state() == pb::DiskRecord::ACTIVE &&
-         (disk.GetNumber() != kDataDirectoryDisk || is_data_directory_listed_ || !AllowsDisks());
+  if (disk.GetRecord().state() != pb::DiskRecord::ACTIVE) return false;
+  if (disk.GetNumber() != kDataDirectoryDisk || is_data_directory_listed_) return true;
+  // A data directory that is no longer listed serves until the first of the listed disks does.
+  return disks_.size() == 1 && (disk.GetRecord().chunk_count() > 0 || !AllowsDisks());
 }
 
 bool DiskSet::IsInUse(const DataDisk& disk) const {

@@ -272,7 +272,8 @@ Task<Status> SegmentStore::ReclaimSegments(Sparseness sparseness) {
     for (SegmentId segment : sparse_segments) {
       if (Status status = co_await CompactSegment(segment); !status.ok()) compaction_status = std::move(status);
     }
-  } while (cursor != 0);
+    // A disk that has become read-only would fail, and log, each of its segments.
+  } while (cursor != 0 && (!write_monitor_.IsFailing() || deferred_segments_.size() < kReclaimBatchSize));
   co_return compaction_status;
 }
 

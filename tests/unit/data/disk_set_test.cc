@@ -317,6 +317,23 @@ TEST_F(DiskSetTest, IndexIsRebuiltFromTheDisks) {
   }
 }
 
+TEST_F(DiskSetTest, EmptyMountPointIsNotFormattedAfterTheLossOfTheIndex) {
+  nodes[1]->Pause();
+  nodes[2]->Pause();
+  nodes[0]->Crash();
+  nodes[0]->GetDisk().Wipe();
+  const sim::DiskImage image = Unmount(GetDisk(2));
+  for (int count = 0; count < 2; ++count) {
+    nodes[0]->Restart();
+    world.RunFor(5s);
+    EXPECT_THAT(GetDiskStatus(2).error(), HasSubstr("is empty"));
+    for (uint64_t number = 1; number <= kChunkCount; ++number) ASSERT_NE(ReadFromNode(number).code(), pb::NOT_FOUND);
+  }
+  GetDisk(2).RestoreImage(image);
+  world.RunFor(2s);
+  EXPECT_EQ(ListIntact(*nodes[0]), MakeNumbers(1, kChunkCount));
+}
+
 TEST_F(DiskSetTest, DrainSurvivesPowerLossesAndNeedsNoOtherNode) {
   WriteEach(kChunkCount + 1, 8, 2 * kMiB);
   nodes[1]->Pause();
