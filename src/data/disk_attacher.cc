@@ -67,11 +67,10 @@ Task<> DiskAttacher::Start() {
 }
 
 Task<> DiskAttacher::WaitForAttempts() {
-  const TimePoint deadline = GetNow() + kAttemptTimeout;
   const auto is_awaited = [&](const auto& entry) {
     DataDisk* disk = disks_.FindDisk(entry.first);
     const bool is_replaying = disk != nullptr && disk->GetGuard().IsConnected();
-    return !entry.second.has_finished_attempt && (is_replaying || GetNow() < deadline);
+    return !entry.second.has_finished_attempt && (is_replaying || GetNow() < entry.second.deadline);
   };
   while (std::ranges::any_of(slots_, is_awaited)) co_await attempt_finished_.Wait(GetNow() + kCheckInterval);
 }
@@ -80,6 +79,7 @@ void DiskAttacher::StartSlot(const std::string& path, bool may_add_disk) {
   slots_.erase(path);
   Slot& slot = slots_[path];
   slot.may_add_disk = may_add_disk;
+  slot.deadline = GetNow() + kAttemptTimeout;
   slot.error = {pb::IO_ERROR, "the directory has not answered yet"};
   slot.tasks.Spawn(WatchPath(path, slot));
 }
@@ -279,7 +279,7 @@ Task<Status> DiskAttacher::AddDisk(std::string path) {
   if (!was_watched && slots_.size() >= kMaxDiskCount)
     co_return Status(pb::INVALID_ARGUMENT, fmt::format("the node has {} disks already", kMaxDiskCount));
   StartSlot(path, /*may_add_disk=*/true);
-  const TimePoint deadline = GetNow() + kAttemptTimeout;
+  const TimePoint deadline = slots_.at(path).deadline;
   while (slots_.contains(path) && !slots_.at(path).has_finished_attempt && co_await attempt_finished_.Wait(deadline)) {
   }
   if (disks_.FindDisk(path) != nullptr) co_return Status();

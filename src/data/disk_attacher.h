@@ -26,6 +26,7 @@ class DiskAttacher {
     bool may_add_disk = false;
     Status error;  // Of the last attempt to attach.
     bool has_finished_attempt = false;
+    TimePoint deadline;  // Nothing waits longer for the path to answer.
     TaskScope tasks;
   };
 

@@ -1,10 +1,12 @@
 """Data nodes with several disks, and of unequal capacity."""
 
+import errno
 import json
 import os
 import shutil
 import subprocess
 import tomllib
+import uuid
 from pathlib import Path
 
 import pytest
@@ -37,6 +39,16 @@ def wait_for_disk(cluster, name, path, **expected):
         return all(disk[field] == value for field, value in expected.items())
 
     wait_until(has_expected_fields, f"{path} of {name} with {expected}", timeout=90, interval=0.5)
+
+
+def write_until_disk_has_error(cluster, name, path, message):
+    """A disk gets a chunk only while it is its node's emptiest."""
+
+    def has_error():
+        write_file(cluster.mounts[0] / f"filler-{uuid.uuid4()}", MIB)
+        return message in list_disks(cluster, name)[path]["error"]
+
+    wait_until(has_error, f"an error of {path} of {name}", timeout=120, interval=0.3)
 
 
 def wait_until_settled(cluster):
@@ -88,13 +100,14 @@ def test_one_process_serves_sixty_disks(cluster):
 def test_disks_fail_hang_vanish_and_are_replaced_under_load(cluster, disk_faults):
     directories = [Path(cluster.get_process(f"data-{index}").data_dir) for index in range(4)]
     with run_checked_load(cluster):
-        with disk_faults.inject_at("fail_sync", 5, [directories[0] / "disk1"]):
+        with disk_faults.inject_at("fail_sync", errno.EIO, [directories[0] / "disk1"]):
+            write_until_disk_has_error(cluster, "data-0", "disk1", "Input/output error")
             wait_for_disk(cluster, "data-0", "disk1", state="failed", chunk_count=0)
             assert "data-0: disk1: " in cluster.run_firn("status", cluster.mounts[0]).stdout
         wait_for_disk(cluster, "data-0", "disk1", state="active")
 
         with disk_faults.inject_at("slow_sync", 25_000, [directories[1] / "disk2"]):
-            wait_until(lambda: "has not returned" in list_disks(cluster, "data-1")["disk2"]["error"], "a hang", 90)
+            write_until_disk_has_error(cluster, "data-1", "disk2", "has not returned")
         wait_for_disk(cluster, "data-1", "disk2", state="active")
 
         (directories[2] / "disk0").rename(cluster.scratch_directory / "unmounted")

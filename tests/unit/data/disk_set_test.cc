@@ -19,6 +19,7 @@ std::string GetPath(int index) { return fmt::format("/disk{}", index); }
 ClusterConfig MakeDiskConfig(int disk_count, FeatureLevel level = kDataDisksLevel) {
   ClusterConfig config = DataCluster::MakeConfig(3);
   config.feature_level = level;
+  config.replacement_delay = 1min;
   for (NodeConfig& node : config.nodes) {
     for (int index = 0; node.role == kDataRole && index < disk_count; ++index) node.disks.push_back(GetPath(index));
   }
@@ -232,7 +233,7 @@ TEST_F(DiskSetTest, ChunksOnAbsentDisksAreLostOnlyOnceTheOperatorGivesThemUp) {
     for (int index = 0; index < 3; ++index) images.push_back(Unmount(GetDisk(index, node)));
   }
   nodes[0]->Restart();
-  world.RunFor(config.replacement_delay + 1min);
+  world.RunFor(config.replacement_delay + 10s);
   EXPECT_THAT(shard.lost_chunks, IsEmpty());
   EXPECT_GT(GetNodeStatus(*nodes[1]).pending_repairs(), 0);
   EXPECT_EQ(ChangeDisk(Request::REMOVE, GetPath(0)).code(), pb::BUSY);

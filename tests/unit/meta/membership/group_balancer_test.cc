@@ -137,6 +137,16 @@ TEST_P(SiteTest, FullestNodeIsWithinTenPercentOfTheMeanAndAnAddedDiskMovesLittle
 INSTANTIATE_TEST_SUITE_P(, SiteTest,
                          testing::Values(Site{1020, 60}, Site{1000, 5}, Site{1000, 1}, Site{5040, 60}, Site{5000, 10}));
 
+// Stored chunks are where 0.3.0 has put them.
+TEST_F(GroupBalancerTest, HashedPlacementIsThatOfEarlierReleases) {
+  for (const char* domain : {"a", "a", "b", "b", "c", "", ""}) AddNode(kTerabyte, domain);
+  PlaceByHashing();
+  std::string nodes;
+  for (uint64_t nonce = 4090; nonce < 4100; ++nonce)
+    nodes += fmt::format("{} ", fmt::join(GetChunkTargets(map, {.nonce = nonce}), ""));
+  EXPECT_EQ(nodes, "GOLDEN");
+}
+
 TEST_F(GroupBalancerTest, SmallNodeAddsItsCapacity) {
   for (int index = 0; index < 3; ++index) AddNode(512 * kMiB);
   PlaceByHashing();
