@@ -144,7 +144,7 @@ TEST_F(GroupBalancerTest, HashedPlacementIsThatOfEarlierReleases) {
   std::string nodes;
   for (uint64_t nonce = 4090; nonce < 4100; ++nonce)
     nodes += fmt::format("{} ", fmt::join(GetChunkTargets(map, {.nonce = nonce}), ""));
-  EXPECT_EQ(nodes, "GOLDEN");
+  EXPECT_EQ(nodes, "47625 16573 52674 37652 13756 41756 31756 27456 53167 57641 ");
 }
 
 TEST_F(GroupBalancerTest, SmallNodeAddsItsCapacity) {
