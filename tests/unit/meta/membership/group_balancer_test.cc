@@ -3,6 +3,7 @@
 #include <ctime>
 #include <iostream>
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include "cluster/chunk_placement.h"
