@@ -31,6 +31,20 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is over a minute behind in shard {{ $labels.shard }}"
           runbook: runbook.md#a-dead-node
+      - alert: FirnChangeLogStalled
+        expr: firn_shard_change_log_bytes > firn_shard_change_log_limit_bytes / 2 and firn_shard_change_log_limit_bytes > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The change log of shard {{ $labels.shard }} has reached half of its limit"
+          runbook: runbook.md#a-stalled-change-log-consumer
+      - alert: FirnChangeLogGap
+        expr: firn_shard_has_change_log_gap == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "Shard {{ $labels.shard }} has dropped changes that a consumer has not cleared"
+          runbook: runbook.md#a-stalled-change-log-consumer
       - alert: FirnRepairBacklog
         expr: firn_data_pending_repairs > 0 or firn_archive_pending_repairs > 0
         for: 6h

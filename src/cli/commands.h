@@ -16,6 +16,7 @@ void AddHsmCommand(CLI::App& app, ExitStatus& exit_status);
 void AddRemoveCommand(CLI::App& app, ExitStatus& exit_status);
 void AddFindCommand(CLI::App& app, ExitStatus& exit_status);
 void AddDuCommand(CLI::App& app, ExitStatus& exit_status);
+void AddChangeLogCommand(CLI::App& app, ExitStatus& exit_status);
 void AddPathCommand(CLI::App& app, ExitStatus& exit_status);
 void AddDirectoryCommand(CLI::App& app, ExitStatus& exit_status);
 void AddUndeleteCommand(CLI::App& app, ExitStatus& exit_status);

@@ -27,13 +27,12 @@ int main(int argument_count, char** arguments) {
 
   ExitStatus exit_status = ExitStatus::kSuccess;
   for (const auto add_command :
-       {AddHsmCommand,         AddRemoveCommand,        AddUndeleteCommand,     AddFindCommand,
-        AddDuCommand,          AddPathCommand,          AddDirectoryCommand,    AddImportCommand,
-        AddQuotaCommand,       AddStatusCommand,        AddFsckCommand,         AddClusterCommand,
-        AddMountCommand,       AddServerCommands,       AddCertificatesCommand, AddNodeCommand,
-        AddDiskCommand,        AddShardCommand,         AddUpgradeCommand,      AddVolumeCommand,
-        AddBackendCommand,     AddForceElectionCommand, AddBackupCommand,       AddAcceptHistoryCommand,
-        AddMaintenanceCommand, AddCompletionCommand}) {
+       {AddHsmCommand,          AddRemoveCommand,    AddUndeleteCommand,      AddFindCommand,   AddDuCommand,
+        AddChangeLogCommand,    AddPathCommand,      AddDirectoryCommand,     AddImportCommand, AddQuotaCommand,
+        AddStatusCommand,       AddFsckCommand,      AddClusterCommand,       AddMountCommand,  AddServerCommands,
+        AddCertificatesCommand, AddNodeCommand,      AddDiskCommand,          AddShardCommand,  AddUpgradeCommand,
+        AddVolumeCommand,       AddBackendCommand,   AddForceElectionCommand, AddBackupCommand, AddAcceptHistoryCommand,
+        AddMaintenanceCommand,  AddCompletionCommand}) {
     add_command(app, exit_status);
   }
   app.footer(R"(Example:

@@ -13,10 +13,10 @@ namespace firn {
 
 void PrintJson(const Json& value) { std::cout << value.dump(-1, ' ', false, Json::error_handler_t::replace) << '\n'; }
 
-void SetJsonPath(Json& object, const std::string& path) {
-  const bool is_text = IsValidUtf8(path);
-  object["path"] = is_text ? path : EscapeName(path);
-  if (!is_text) object["path_base64"] = absl::Base64Escape(path);
+void SetJsonBytes(Json& object, const std::string& key, const std::string& bytes) {
+  const bool is_text = IsValidUtf8(bytes);
+  object[key] = is_text ? bytes : EscapeName(bytes);
+  if (!is_text) object[key + "_base64"] = absl::Base64Escape(bytes);
 }
 
 Json FormatErrorAsJson(ErrorCode error) { return error == pb::OK ? Json() : Json(DescribeError(error)); }
@@ -45,6 +45,8 @@ std::string DescribeError(const Status& status) {
       return "Device or resource busy: the file is open or has a request in progress";
     case pb::PIN_LIMIT_EXCEEDED:
       return "The pin or flag exceeds the limit for one user or for all; see `firn status` and `firn hsm unpin`";
+    case pb::STAGED:
+      return "A staging request keeps the file resident; see `firn stage list`";
     case pb::CORRUPTED:
       return "Checksum mismatch";
     default:

@@ -18,8 +18,9 @@ using Json = nlohmann::ordered_json;
 // Prints `value` as one line of standard output.
 void PrintJson(const Json& value);
 
-// Sets object["path"], and also "path_base64" if `path` is not UTF-8.
-void SetJsonPath(Json& object, const std::string& path);
+// Sets object[key], and also the key with the suffix "_base64" if `bytes` are not UTF-8.
+void SetJsonBytes(Json& object, const std::string& key, const std::string& bytes);
+inline void SetJsonPath(Json& object, const std::string& path) { SetJsonBytes(object, "path", path); }
 
 // The description of `error`, or null for OK.
 Json FormatErrorAsJson(ErrorCode error);

@@ -22,6 +22,7 @@ inline constexpr FeatureLevel kSplitDirectoriesLevel = 4;
 inline constexpr FeatureLevel kInventoryIndexesLevel = 5;
 inline constexpr FeatureLevel kStagingLevel = 6;
 inline constexpr FeatureLevel kDataDisksLevel = 7;
+inline constexpr FeatureLevel kChangeLogLevel = 8;
 
 // The formats that a cluster writes while a level is active.
 struct LevelFormats {

@@ -4,6 +4,7 @@
 #include "admin/maintenance.h"
 #include "admin/status.h"
 #include "admin/upgrade.h"
+#include "control/change_log_job.h"
 #include "control/path_report.h"
 #include "control/queue_report.h"
 #include "control/quota_job.h"
@@ -51,6 +52,8 @@ Task<> SelectJob(const ClusterJobContext& context, const Caller& caller, Fid dir
   if (options.has_volumes()) return RunVolumeJob(context.network, context.config, options.volumes(), context.output);
   if (options.has_quota()) return RunQuotaJob(context.client, caller, directory, options.quota(), context.output);
   if (options.has_queue()) return ReportQueue(context.client, context.config, caller, context.output);
+  if (options.has_change_log())
+    return RunChangeLogJob(context.client.GetRouter(), options.change_log(), context.output);
   if (options.has_upgrade()) return ReportUpgrade(context, options.upgrade());
   if (options.has_maintenance()) return ChangeMaintenance(context, options.maintenance());
   if (options.has_fsck()) return ReportFsck(context, options.fsck().verify_content());

@@ -60,8 +60,6 @@ namespace {
 
 constexpr int kRequestsPerShard = 2;
 constexpr size_t kMaxAttributeRequestCount = 64;
-// A query can run for hours, so it outlasts a longer outage than a system call.
-constexpr Duration kOutageTimeout = 25s;
 
 class QueryOperation : public FileOperation {
  public:
@@ -151,7 +149,7 @@ class QueryOperation : public FileOperation {
     *request.mutable_query() = query_;
     for (const PendingTask& pending : batch) *request.add_tasks() = pending.task;
     Result<pb::RunQueryResponse> response =
-        co_await context_.client.GetRouter().Call(shard, methods::kRunQuery, request, GetNow() + kOutageTimeout);
+        co_await context_.client.GetRouter().Call(shard, methods::kRunQuery, request, GetNow() + kJobOutageTimeout);
     for (int index = 0; index < request.tasks_size(); ++index) {
       PendingTask pending = std::move(batch[index]);
       if (!response.ok()) {
@@ -179,7 +177,7 @@ class QueryOperation : public FileOperation {
   Task<> SettleEntry(const PendingTask& pending, pb::QueryEntry entry, pb::QueryResult& result) {
     if (pending.directory->target->has_failed) co_return;
     Caller caller = context_.caller;
-    caller.timeout = kOutageTimeout;
+    caller.timeout = kJobOutageTimeout;
     Result<InodeInfo> inode = co_await context_.client.GetAttributes(caller, entry.fid());
     if (!inode.ok()) {
       if (!HasVanished(inode.code())) FailTarget(pending, inode.status());

@@ -29,4 +29,7 @@ class TaskSlots {
 // Cancelling a job destroys the nested tasks recursively, on the thread's stack.
 inline constexpr int kMaxWalkDepth = 8192;
 
+// A query can run for hours, so it outlasts a longer outage than a system call.
+inline constexpr Duration kJobOutageTimeout = 25s;
+
 }  // namespace firn

@@ -10,9 +10,12 @@
 #include "meta/namespace/partition_steps.h"
 #include "meta/namespace/plan.h"
 #include "meta/namespace/project_moves.h"
+#include "meta/namespace/step_changes.h"
 #include "meta/namespace/undelete.h"
 #include "meta/quota/commands.h"
 #include "meta/recovery/recovery.h"
+#include "meta/state/change_consumers.h"
+#include "meta/state/change_log.h"
 #include "meta/state/deletions.h"
 #include "meta/state/garbage.h"
 #include "meta/state/history.h"
@@ -33,6 +36,12 @@ bool HasLostLocks(const pb::MutateCommand& command) {
   return session_id != 0 && session_id != command.session_id();
 }
 
+// The change log has that as a write.
+bool IsOnlyTruncation(const pb::SetAttributes& request, const pb::MutateResponse& response) {
+  return response.previous_data_version() != response.attributes().data_version() && !request.has_mode() &&
+         !request.has_uid() && !request.has_gid();
+}
+
 }  // namespace
 
 void ShardStateMachine::Reload() {
@@ -48,6 +57,7 @@ ShardStateMachine::Outcome ShardStateMachine::Apply(uint64_t index, pb::Command&
   if (command.has_recovery()) {
     for (const pb::FinishIntent& finish : ListFinishedIntents(state_, command.recovery())) ApplyFinishIntent(finish);
     outcome.is_reloaded = ApplyRecoveryCommand(state_, intents_, command.recovery(), batch, outcome.result);
+    if (outcome.is_reloaded && !IsRecovering(state_)) RestartChangeLog(state_);
   } else if (IsRecovering(state_) && !command.has_history()) {
     outcome.result.set_error(pb::UNAVAILABLE);  // It was proposed before the restore began.
   } else {
@@ -113,6 +123,9 @@ pb::CommandResult ShardStateMachine::ApplyCommand(pb::Command& command) {
     case pb::Command::kQuota:
       result.set_blocking_intent(quota::ApplyCommand(state_, intents_, command.quota()));
       break;
+    case pb::Command::kChangeLog:
+      result.set_error(ApplyChangeLogCommand(state_, command.change_log()));
+      break;
     case pb::Command::kRecovery:  // See Apply.
       break;
     case pb::Command::kHistory:
@@ -143,6 +156,7 @@ pb::CommandResult ShardStateMachine::ApplyMutation(pb::MutateCommand& command) {
     return std::move(*earlier);
   }
   pb::CommandResult result;
+  if (IsChangeLogEnabled(state_)) state_.set_change_author(sessions_.GetChangeAuthor(command));
   ApplyNewMutation(command, result);
   if (result.blocking_intent() != 0) return result;
   if (result.error() == pb::OK && command.has_decision()) {
@@ -174,6 +188,7 @@ void ShardStateMachine::ApplyNewMutation(pb::MutateCommand& command, pb::Command
       return SetXattr(state_, caller, request, inode);
     };
     ChangeInode(request.fid(), set, result);
+    if (result.error() == pb::OK) LogChange(state_, pb::ChangeRecord::SETATTR, request.fid());
   } else if (mutation.has_set_attributes()) {
     // An intent has checked the permissions, and its commit would overwrite the times.
     const pb::SetAttributes& request = mutation.set_attributes();
@@ -184,6 +199,8 @@ void ShardStateMachine::ApplyNewMutation(pb::MutateCommand& command, pb::Command
       return SetAttributes(state_, caller, request, inode, command.has_other_writer());
     };
     ChangeContent(command, request.fid(), set, result);
+    if (result.error() == pb::OK && !IsOnlyTruncation(request, result.mutate()))
+      LogChange(state_, pb::ChangeRecord::SETATTR, request.fid());
   } else if (mutation.has_commit_write()) {
     ApplyCommitWrite(command, result);
   } else if (mutation.has_remove_batch()) {
@@ -208,6 +225,9 @@ void ShardStateMachine::ApplyNewMutation(pb::MutateCommand& command, pb::Command
     result.set_blocking_intent(FindPendingCreation(mutation.hsm()));
     if (result.blocking_intent() == 0) hsm::ApplyRequest(state_, command, *result.mutable_mutate());
   } else {
+    // The leader has described the steps of a transaction, while it had those of all shards.
+    if (IsChangeLogEnabled(state_) && !command.has_decision())
+      DescribeChanges(state_.change_author(), *command.mutable_steps());
     ApplyLocalSteps(caller, *command.mutable_steps(), *command.mutable_check_results(), result);
   }
 }
@@ -253,6 +273,8 @@ void ShardStateMachine::ApplyCommitWrite(pb::MutateCommand& command, pb::Command
     return pb::OK;
   };
   ChangeContent(command, request.fid(), commit, result);
+  if (!result.mutate().items().empty() && result.mutate().items(0).error() == pb::OK)
+    LogChange(state_, pb::ChangeRecord::SETATTR, request.fid());
 }
 
 void ShardStateMachine::ApplyRemoveBatch(const pb::Credentials& caller, const pb::RemoveBatch& batch,
@@ -277,6 +299,7 @@ void ShardStateMachine::ApplyBatchItem(const pb::Credentials& caller, Result<Pla
   if (!plan.ok()) return item.set_error(plan.code());
   const auto is_local = [this](const pb::Step& step) { return GetStepShard(step) == state_.shard(); };
   if (!std::ranges::all_of(plan->steps, is_local)) return item.set_error(pb::UNAVAILABLE);
+  if (IsChangeLogEnabled(state_)) DescribeChanges(state_.change_author(), plan->steps);
   pb::CommandResult result;
   ApplyLocalSteps(caller, plan->steps, plan->check_results, result);
   item.set_error(result.blocking_intent() != 0 ? pb::UNAVAILABLE : result.error());
@@ -325,10 +348,12 @@ pb::CommandResult ShardStateMachine::ApplyPrepare(pb::PrepareRequest& prepare) {
   if (index == 0) {
     result.set_blocking_intent(intents_.FindConflict(prepare.steps()));
     if (result.blocking_intent() != 0) return result;
+    if (prepare.logs_changes()) EnableNewChangeLog(state_);
     CheckUndelete(state_, intents_.GetIntents(), prepare.caller(), *prepare.mutable_steps(),
                   *prepare.mutable_check_results());
     CheckSteps(state_, prepare.caller(), *prepare.mutable_steps(), *prepare.mutable_check_results());
     CheckPreparedProjectMoves(state_, intents_.GetIntents(), prepare.steps(), *prepare.mutable_check_results());
+    ReserveChanges(state_, *prepare.mutable_steps());
     intents_.Add(prepare);
     index = state_.entry_index();
   }

@@ -9,6 +9,7 @@
 #include "meta/namespace/partition_steps.h"
 #include "meta/namespace/steps.h"
 #include "meta/namespace/undelete.h"
+#include "meta/state/change_log.h"
 #include "meta/state/deletions.h"
 #include "meta/state/parents.h"
 #include "meta/state/partitions.h"
@@ -159,6 +160,16 @@ void ChangeLinks(ShardState& state, const pb::Step& change, const Steps& steps) 
   }
 }
 
+void LogStep(ShardState& state, const pb::Step& step) {
+  pb::ChangeRecord record = step.change();
+  if (step.has_create_inode()) {
+    const pb::Attributes& created = step.create_inode().inode().attributes();
+    record.set_fid(created.fid());
+    record.set_type(S_ISDIR(created.mode()) ? pb::ChangeRecord::MKDIR : pb::ChangeRecord::CREATE);
+  }
+  AppendChange(state, std::move(record));
+}
+
 }  // namespace
 
 void ApplySteps(ShardState& state, const Steps& steps, const pb::CheckResults& check_results) {
@@ -168,6 +179,7 @@ void ApplySteps(ShardState& state, const Steps& steps, const pb::CheckResults& c
     if (step.has_create_inode()) CreateInode(state, step.create_inode());
     if (step.has_change_links()) ChangeLinks(state, step, steps);
     if (GetPartitionStepFid(step) != 0) ApplyPartitionStep(state, step);
+    if (step.has_change()) LogStep(state, step);
   }
 }
 

@@ -11,6 +11,7 @@
 #include "common/permissions.h"
 #include "meta/namespace/plan.h"
 #include "meta/state/archive_state.h"
+#include "meta/state/change_log.h"
 #include "meta/state/deletions.h"
 #include "meta/state/inode_encoding.h"
 #include "meta/state/partitions.h"
@@ -111,6 +112,7 @@ ErrorCode ImportFiles(ShardState& state, const pb::Credentials& caller, const pb
     entry.set_name(file.name());
     entry.set_fid(item.fid());
     state.PutEntry(request.parent(), entry);
+    LogCreation(state, item.fid(), request.parent(), file.name());
     ++created_count;
   }
   if (created_count == 0) return pb::OK;

@@ -93,6 +93,11 @@ Task<Result<pb::ShardStatus>> InspectionService::GetShardStatus(const CallContex
   }
   *status.mutable_counters() = core_.GetState().header().counters();
   status.set_is_recording_parents(HasUnrecordedParents(core_.GetState()));
+  const pb::ChangeLogState& log = core_.GetState().header().change_log();
+  status.set_change_log_bytes(log.bytes());
+  status.set_change_log_limit_bytes(log.settings().limit_bytes());
+  status.set_has_change_log_gap(log.settings().is_enabled() &&
+                                log.dropped_sequence() > log.settings().cleared_sequence());
   status.set_leader(core_.GetEnvironment().node);
   status.set_pending_transactions(core_.GetIntents().GetIntents().size());
   core_.GetSessions().ReportStatus(status);

@@ -1,5 +1,6 @@
 #include "meta/server/meta_reactor.h"
 
+#include "cluster/change_log_methods.h"
 #include "cluster/map_methods.h"
 #include "cluster/meta_methods.h"
 #include "cluster/query_methods.h"
@@ -165,6 +166,12 @@ void MetaReactor::RegisterMethods() {
   inspection.Register(methods::kScanShard, &InspectionService::ScanShard);
   inspection.Register(methods::kGetLayout, &InspectionService::GetLayout);
   MakeDispatcher<QueryService>(&Leader::queries).Register(methods::kRunQuery, &QueryService::RunQuery);
+
+  auto change_log = MakeDispatcher<ChangeLogService>(&Leader::change_log);
+  change_log.Register(methods::kChangeConsumers, &ChangeLogService::ChangeConsumers);
+  change_log.Register(methods::kConfigureChangeLog, &ChangeLogService::Configure);
+  change_log.Register(methods::kReadChanges, &ChangeLogService::ReadChanges);
+  change_log.Register(methods::kFindPastNames, &ChangeLogService::FindPastNames);
 
   auto usage = MakeDispatcher<quota::UsageService>(&Leader::usage);
   usage.Register(methods::kListUsage, &quota::UsageService::ListUsage);

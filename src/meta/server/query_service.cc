@@ -100,7 +100,10 @@ Task<Status> QueryService::RunStep(const pb::RunQueryRequest& request, const Ear
   Entries local_entries;
   for (pb::QueryEntry& entry : entries) {
     if (!MatchesEntry(query.filter(), entry.name(), entry.type())) continue;
-    if (!needs_inodes) {
+    if (!query.filter().fids().empty()) {
+      if (std::ranges::binary_search(query.filter().fids(), entry.fid()))
+        *result.mutable_matches()->add_entries() = std::move(entry);
+    } else if (!needs_inodes) {
       result.mutable_matches()->add_entries()->set_name(std::move(*entry.mutable_name()));
     } else if (GetShard(entry.fid()) != core_.GetShardId()) {
       *result.add_remote_entries() = std::move(entry);

@@ -7,6 +7,7 @@
 #include "meta/quota/usage_service.h"
 #include "meta/recovery/undelete_marker.h"
 #include "meta/server/backup_service.h"
+#include "meta/server/change_log_service.h"
 #include "meta/server/chunk_service.h"
 #include "meta/server/deletion_service.h"
 #include "meta/server/directory_splitter.h"
@@ -58,6 +59,7 @@ struct Leader {
   ProjectPropagator projects{core};
   InspectionService inspection{core, *coordinator, tiering};
   QueryService queries{core, reads, *coordinator};
+  ChangeLogService change_log{core};
   BackupService backups{core};
   RecoveryService recovery{core, history};
   TaskScope request_tasks;

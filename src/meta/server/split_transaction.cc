@@ -6,6 +6,7 @@
 #include <fmt/format.h>
 
 #include "meta/server/transaction_coordinator.h"
+#include "meta/state/change_log.h"
 #include "meta/state/partitions.h"
 
 namespace firn::meta {
@@ -48,6 +49,7 @@ Task<Status> TransactionCoordinator::PreparePartitions(uint64_t own_index, pb::D
   pb::PrepareRequest prepare;
   *prepare.mutable_transaction() = decision.transaction();
   prepare.set_no_wait(true);
+  prepare.set_logs_changes(IsChangeLogEnabled(core_.GetState()));
   pb::Step::CreatePartition& creation = *prepare.add_steps()->mutable_create_partition() =
       MakePartitionTemplate(*core_.GetState().GetSharedInode(split.fid()), split.layout());
   std::vector<Task<Result<pb::PrepareResponse>>> requests;

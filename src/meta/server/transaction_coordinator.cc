@@ -6,6 +6,8 @@
 #include "cluster/meta_methods.h"
 #include "common/retry_delays.h"
 #include "meta/namespace/partition_steps.h"
+#include "meta/namespace/step_changes.h"
+#include "meta/state/change_log.h"
 #include "meta/state/deletions.h"
 #include "meta/txn/methods.h"
 
@@ -46,6 +48,7 @@ pb::PrepareRequest TransactionCoordinator::MakePrepareRequest(const pb::Transact
   *prepare.mutable_caller() = command.mutate().caller();
   *prepare.mutable_origin() = core_.GetRequester(command).origin;
   *prepare.mutable_check_results() = command.mutate().check_results();
+  prepare.set_logs_changes(IsChangeLogEnabled(core_.GetState()));
   return prepare;
 }
 
@@ -58,6 +61,8 @@ bool TransactionCoordinator::NeedsTransaction(const Steps& steps) const {
 Task<Result<LeaderCore::Applied>> TransactionCoordinator::Run(pb::Command& command, const pb::MoveTicket& ticket) {
   pb::MutateCommand& mutate = *command.mutable_mutate();
   Transaction transaction{.deadline = GetNow() + kTransactionTimeout};
+  if (IsChangeLogEnabled(core_.GetState()))
+    DescribeChanges(core_.GetStoredSessions().GetChangeAuthor(mutate), *mutate.mutable_steps());
   if (co_await TryParallelCommit(command, transaction.deadline)) co_return LeaderCore::Applied();
 
   const UndecidedTransaction undecided(*this);

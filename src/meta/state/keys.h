@@ -37,6 +37,11 @@ enum class Table : char {
   kQuota = 'q',        // account kind, id -> Quota
   kPropagation = 'j',  // fid -> Propagation
 
+  // See meta/state/change_log.h.
+  kChange = 'L',           // sequence -> ChangeRecord
+  kNameChange = 'm',       // fid, sequence -> empty
+  kChangeConsumers = 'n',  // -> ChangeConsumers, on the first shard
+
   // For undelete; see meta/state/deletions.h.
   kDeletion = 'd',        // parent, name, 0, ~sequence -> DeletionRecord
   kDeletionQueue = 'z',   // queue, sequence -> purge clock, the key that expires

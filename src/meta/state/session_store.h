@@ -32,6 +32,12 @@ class SessionStore {
   // The order of iteration differs between processes.
   const absl::flat_hash_map<uint64_t, Session>& GetSessions() const { return sessions_; }
   uint64_t GetClientId(uint64_t session_id) const { return sessions_.at(session_id).record.client_id(); }
+  // The session of `command` may have ended.
+  ChangeAuthor GetChangeAuthor(const pb::MutateCommand& command) const {
+    const auto session = sessions_.find(command.session_id());
+    return {command.caller().uid(),
+            session == sessions_.end() ? std::string_view() : session->second.record.client_name()};
+  }
 
   // The answer to a request that must not be executed: its stored reply, or a rejection if the session has ended or
   // has abandoned it.

@@ -7,6 +7,7 @@
 #include "common/command_rules.h"
 #include "common/reclamation.h"
 #include "common/versions.h"
+#include "meta/state/change_log.h"
 #include "meta/state/inode_encoding.h"
 #include "meta/state/lease_keys.h"
 #include "meta/state/pins.h"
@@ -113,6 +114,7 @@ Effects ShardState::FinishEntry(WriteBatch& batch) {
   }
   if (std::exchange(is_header_changed_, false)) batch.Put(MakeKey(Table::kHeader), header_.SerializeAsString());
   for (auto& [key, value] : writes_) value ? batch.Put(key, std::move(*value)) : batch.Delete(key);
+  change_author_ = {};
   writes_.clear();
   prefetched_.clear();
   store_.Write(batch);
@@ -202,6 +204,7 @@ void ShardState::PutInode(pb::Inode& inode) {
   usage_.RecordChange(fid, previous ? GetCharge(*previous) : Charge(), GetCharge(inode));
   if (previous) {
     UpdatePolicyIndex(*this, *previous, inode);
+    LogInodeChange(*this, *previous, inode);
     UpdateReclamationIndex(*this, previous->attributes(), NeedsReclamation(attributes));
     const uint32_t bits = GetChangedBits(*previous, inode);
     if (bits != 0) effects_.changed_leases.push_back(MakeInodeLease(fid, bits));

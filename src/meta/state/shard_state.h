@@ -41,6 +41,12 @@ struct Effects {
   bool has_layout_cleanups = false;
 };
 
+// On whose behalf a log entry changes the shard. The default is the cluster itself.
+struct ChangeAuthor {
+  uint32_t uid = 0;
+  std::string_view client;
+};
+
 // A shard's records. Between BeginEntry and FinishEntry it buffers one log entry's writes, and reads see them. All of
 // it is deterministic: time comes from the entry, and nothing here does network I/O or waits.
 class ShardState {
@@ -61,6 +67,10 @@ class ShardState {
   uint64_t entry_index() const { return entry_index_; }
   WallTime entry_time() const { return entry_time_; }
   pb::CommandVersion entry_version() const { return entry_version_; }
+
+  const ChangeAuthor& change_author() const { return change_author_; }
+  // Until the entry is finished.
+  void set_change_author(ChangeAuthor author) { change_author_ = author; }
 
   const pb::ShardHeader& header() const { return header_; }
   // Counts the entry as a change of the history, which storage nodes insist on once they have seen it.
@@ -137,6 +147,7 @@ class ShardState {
   uint64_t entry_index_ = 0;
   WallTime entry_time_ = 0;
   pb::CommandVersion entry_version_ = pb::COMMAND_VERSION_INITIAL;
+  ChangeAuthor change_author_;
   int extent_budget_ = 0;
   bool is_header_changed_ = false;
   bool is_history_changed_ = false;

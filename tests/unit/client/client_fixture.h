@@ -32,6 +32,17 @@ class ClientTest : public testing::Test {
     Client* operator->() const { return client; }
   };
 
+  ClientTest() = default;
+  // `router_` takes its first map from `config`, and so sees no change by Configure.
+  explicit ClientTest(ClusterConfig config) : config_(std::move(config)) {}
+
+  static ClusterConfig MakeConfig(ShardId shard_count, FeatureLevel feature_level) {
+    ClusterConfig config = sim::MakeClusterConfig();
+    config.shard_count = shard_count;
+    config.feature_level = feature_level;
+    return config;
+  }
+
   void SetUp() override {
     config_.archive_mount_latency = 100ms;
     Configure();

@@ -29,10 +29,7 @@ struct QueryOutput {
 
 class TreeQueryTest : public ClientTest {
  protected:
-  void Configure() override {
-    config_.shard_count = kShardCount;
-    config_.feature_level = kSplitDirectoriesLevel;
-  }
+  TreeQueryTest() : ClientTest(MakeConfig(kShardCount, kSplitDirectoriesLevel)) {}
 
   // Queries the root through the second client.
   Task<QueryOutput> RunQuery(pb::TreeQuery query) {
