@@ -13,6 +13,7 @@ void AddMountCommand(CLI::App& app, ExitStatus& exit_status);
 void AddCertificatesCommand(CLI::App& app, ExitStatus& exit_status);
 void AddCompletionCommand(CLI::App& app, ExitStatus& exit_status);
 void AddHsmCommand(CLI::App& app, ExitStatus& exit_status);
+void AddStageCommand(CLI::App& app, ExitStatus& exit_status);
 void AddRemoveCommand(CLI::App& app, ExitStatus& exit_status);
 void AddFindCommand(CLI::App& app, ExitStatus& exit_status);
 void AddDuCommand(CLI::App& app, ExitStatus& exit_status);

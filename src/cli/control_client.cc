@@ -110,6 +110,7 @@ Status ControlJob::PollUntilIdle(EventHandler handle_event, ProgressBar* progres
 
 Result<bool> ControlJob::ContinueJob(int descriptor, pb::ControlRequest request, EventHandler handle_event) {
   request.set_job_id(id_);
+  request.set_ends_targets(have_targets_ended_);
   const Result<pb::ControlResponse> response = CallMount(descriptor, std::move(request));
   // A failed offer may concern only its own directory, so it says nothing about the earlier targets.
   is_idle_ = response.ok() ? response->is_idle() : descriptor == directory_.Get();

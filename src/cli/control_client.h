@@ -43,6 +43,12 @@ class ControlJob {
   // Offers entries of `directory`, which is on the job's mount. Returns whether the job has accepted them.
   Result<bool> OfferTargets(const MountDirectory& directory, const pb::TargetBatch& batch, EventHandler handle_event);
 
+  // For an idle job with targets: the next poll tells it that none follows.
+  void EndTargets() {
+    have_targets_ended_ = true;
+    is_idle_ = false;
+  }
+
   // Waits for output for a fraction of a second.
   Status Poll(EventHandler handle_event);
   // Updates `progress_bar`, unless it is null, after each poll.
@@ -60,6 +66,7 @@ class ControlJob {
   std::string partial_output_;
   pb::JobProgress progress_;
   bool is_idle_ = false;
+  bool have_targets_ended_ = false;
 };
 
 // Runs a status or fsck job on the mount that holds the directory `path`, and returns its only event.

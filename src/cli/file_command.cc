@@ -112,7 +112,7 @@ void FileCommand::QueuePath(size_t index, std::string path) {
 
 void FileCommand::FinishQueuedTargets() {
   const auto is_busy = [](const auto& entry) { return !entry.second.IsIdle(); };
-  while (!queued_targets_.empty() || std::ranges::any_of(jobs_, is_busy)) {
+  while (!has_too_many_files_ && (!queued_targets_.empty() || std::ranges::any_of(jobs_, is_busy))) {
     if (queued_targets_.empty()) {
       PollJobs();
       continue;
@@ -237,6 +237,7 @@ void FileCommand::HandleEvent(const pb::FileEvent& event) {
   if (options_.files().has_remove() && event.error() == pb::NOT_FOUND && event.relative_path().empty()) {
     missing_path_indexes_.push_back(event.target_index());
   } else if (event.has_error()) {
+    has_too_many_files_ |= options_.files().has_stage() && event.error() == pb::FILE_TOO_LARGE;
     ReportFailure(GetDisplayPath(event), Status(event.error(), event.error_message()));
   } else if (event.has_is_mount_point() && options_.files().has_remove()) {
     ReportFailure(GetDisplayPath(event), MakeMountRootError());

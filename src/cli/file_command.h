@@ -41,6 +41,9 @@ class FileCommand {
   // If a removal has skipped paths because they do not exist, prints their count and the first of them.
   void PrintMissingPaths() const;
 
+  // Null unless all paths were on one mount.
+  ControlJob* FindOnlyJob() { return jobs_.size() == 1 ? &jobs_.begin()->second : nullptr; }
+
   // A directory that Run has opened on a mount, or an empty string.
   const std::string& GetMountDirectory() const { return mount_directory_; }
 
@@ -80,6 +83,7 @@ class FileCommand {
   uint64_t skipped_symlink_count_ = 0;
   uint64_t failure_count_ = 0;
   bool has_permanent_failure_ = false;
+  bool has_too_many_files_ = false;  // For a staging request.
 };
 
 }  // namespace firn

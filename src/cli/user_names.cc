@@ -39,6 +39,11 @@ std::optional<uint32_t> FindUserId(const std::string& name) {
   return user != nullptr ? user->pw_uid : ParseId(name);
 }
 
+Result<uint32_t> ParseUserOption(const std::string& name) {
+  if (const std::optional<uint32_t> uid = FindUserId(name)) return *uid;
+  return Status(pb::INVALID_ARGUMENT, fmt::format("--user: no user has the name \"{}\"", EscapeName(name)));
+}
+
 std::optional<uint32_t> FindGroupId(const std::string& name) {
   const group* entry = getgrnam(name.c_str());  // NOLINT(concurrency-mt-unsafe): the command has one thread.
   return entry != nullptr ? entry->gr_gid : ParseId(name);

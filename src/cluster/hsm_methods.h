@@ -2,6 +2,7 @@
 
 #include "common/ids.h"
 #include "proto/hsm.pb.h"
+#include "proto/queue.pb.h"
 #include "proto/tiering.pb.h"
 #include "rpc/method.h"
 
@@ -44,5 +45,6 @@ inline constexpr Method<pb::SpaceReport, pb::SpaceDirective> kReportSpace{320, "
 inline constexpr Method<pb::CapacityReport, pb::Empty> kReportCapacity{321, "ReportCapacity", kMoverRole};
 inline constexpr Method<pb::GetHsmStatusRequest, pb::GetHsmStatusResponse> kGetHsmStatus{322, "GetHsmStatus",
                                                                                          kClientRole};
+inline constexpr Method<pb::ListActionsRequest, pb::ListActionsResponse> kListActions{326, "ListActions", kClientRole};
 
 }  // namespace firn::methods

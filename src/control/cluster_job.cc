@@ -8,6 +8,7 @@
 #include "control/path_report.h"
 #include "control/queue_report.h"
 #include "control/quota_job.h"
+#include "control/stage_job.h"
 #include "control/volume_job.h"
 
 namespace firn {
@@ -51,9 +52,11 @@ Task<> SelectJob(const ClusterJobContext& context, const Caller& caller, Fid dir
   if (options.has_paths()) return ReportPaths(context.client, caller, options.paths(), context.output);
   if (options.has_volumes()) return RunVolumeJob(context.network, context.config, options.volumes(), context.output);
   if (options.has_quota()) return RunQuotaJob(context.client, caller, directory, options.quota(), context.output);
-  if (options.has_queue()) return ReportQueue(context.client, context.config, caller, context.output);
   if (options.has_change_log())
     return RunChangeLogJob(context.client.GetRouter(), options.change_log(), context.output);
+  if (options.has_queue()) return ReportQueue(context.client, context.config, caller, options.queue(), context.output);
+  if (options.has_stage())
+    return RunStageJob(context.client.GetRouter(), caller.GetLoadedCredentials(), options.stage(), context.output);
   if (options.has_upgrade()) return ReportUpgrade(context, options.upgrade());
   if (options.has_maintenance()) return ChangeMaintenance(context, options.maintenance());
   if (options.has_fsck()) return ReportFsck(context, options.fsck().verify_content());

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "control/stage_job.h"
+
 namespace firn {
 namespace {
 
@@ -34,6 +36,7 @@ class CountOperation : public FileOperation {
 std::unique_ptr<FileOperation> CreateOperation(JobContext& context) {
   if (context.options.has_remove()) return CreateRemoveOperation(context);
   if (context.options.has_query()) return CreateQueryOperation(context);
+  if (context.options.has_stage()) return CreateStageOperation(context);
   if (context.options.has_splits_directories()) return CreateDirectoryOperation(context);
   return context.options.has_hsm() ? CreateHsmOperation(context) : CreateStateOperation(context);
 }
@@ -44,13 +47,14 @@ FileJob::FileJob(JobContext context)
     : context_(std::move(context)),
       operation_(CreateOperation(context_)),
       walk_(context_, *operation_),
-      counter_context_{context_.client, context_.caller, context_.options, counter_output_},
+      counter_context_{context_.client, context_.caller, context_.options, counter_output_, context_.cleanup_tasks},
       counter_(std::make_unique<CountOperation>(context_)),
       counter_walk_(counter_context_, *counter_) {}
 
 bool FileJob::HasBacklog() const { return walk_tasks_.GetTaskCount() >= kMaxWalkingBatchCount; }
 
 void FileJob::AddTargets(Fid directory, pb::TargetBatch batch) {
+  if (have_targets_ended_) return;
   for (const pb::TargetBatch::MountPoint& mount_point : batch.mount_points()) {
     for (JobContext* context : {&context_, &counter_context_}) {
       context->mount_points[mount_point.target_index()].insert(mount_point.relative_path());
@@ -60,6 +64,15 @@ void FileJob::AddTargets(Fid directory, pb::TargetBatch batch) {
     counter_tasks_.Spawn(counter_walk_.VisitTargets(directory, batch));
   }
   walk_tasks_.Spawn(WalkTargets(directory, std::move(batch)));
+}
+
+Status FileJob::EndTargets() {
+  if (have_targets_ended_) return {};
+  if (!IsIdle()) return {pb::INVALID_ARGUMENT, "ends_targets is set, but the job is still visiting its targets"};
+  have_targets_ended_ = true;
+  counter_tasks_.CancelAll();
+  operation_->EndTargets();
+  return {};
 }
 
 Task<> FileJob::WalkTargets(Fid directory, pb::TargetBatch batch) {

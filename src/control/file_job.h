@@ -7,7 +7,7 @@
 
 namespace firn {
 
-// One run of `firn hsm`, `firn rm` or `firn undelete` on one mount.
+// One run of `firn hsm`, `firn stage create`, `firn rm` or `firn undelete` on one mount.
 class FileJob {
  public:
   explicit FileJob(JobContext context);
@@ -17,11 +17,14 @@ class FileJob {
   bool IsIdle() const { return walk_tasks_.GetTaskCount() == 0 && !operation_->HasBackgroundWork(); }
 
   void AddTargets(Fid directory, pb::TargetBatch batch);
+  // Fails unless the job is idle. Later calls of this and of AddTargets do nothing.
+  Status EndTargets();
 
  private:
   Task<> WalkTargets(Fid directory, pb::TargetBatch batch);
 
   JobContext context_;
+  bool have_targets_ended_ = false;
   std::unique_ptr<FileOperation> operation_;
   TreeWalk walk_;
   UndeleteWalk undelete_walk_{context_};  // Its targets do not exist, so it replaces walk_.

@@ -8,6 +8,7 @@
 #include "client/client.h"
 #include "control/job_output.h"
 #include "control/task_slots.h"
+#include "io/task_scope.h"
 
 namespace firn {
 
@@ -33,6 +34,7 @@ struct JobContext {
   Caller caller;
   pb::FileJobOptions options;
   JobOutput& output;
+  TaskScope& cleanup_tasks;                                // Outlives the job.
   std::map<uint64_t, std::set<std::string>> mount_points;  // As in pb::TargetBatch, by target.
 };
 
@@ -67,7 +69,10 @@ class FileOperation {
   // Reports `code`, with which a target could not be resolved.
   virtual void RejectTarget(const TargetPath& path, ErrorCode code) = 0;
 
-  // Whether VisitFiles has left work running. The operation notifies the output's reader when that has ended.
+  // Follows all visits, if the command sends ControlRequest.ends_targets.
+  virtual void EndTargets() {}
+
+  // Whether VisitFiles or EndTargets has left work running. The operation notifies the output's reader at its end.
   virtual bool HasBackgroundWork() const { return false; }
 };
 

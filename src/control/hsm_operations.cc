@@ -6,8 +6,8 @@
 #include "cluster/hsm_methods.h"
 #include "cluster/shard_router.h"
 #include "common/permissions.h"
-#include "control/file_operation.h"
 #include "control/pin_budget.h"
+#include "control/regular_file_operation.h"
 #include "io/task_scope.h"
 
 namespace firn {
@@ -22,37 +22,6 @@ std::string DescribeRefusingFlag(pb::HsmVerb verb) {
   if (verb == pb::HSM_CHANGE_FLAGS) return "Only root may clear a flag that root has set";
   return fmt::format("The file has the flag {}", verb == pb::HSM_ARCHIVE ? "noarchive" : "norelease");
 }
-
-// An operation on regular files, and on directories if the job includes those.
-class RegularFileOperation : public FileOperation {
- public:
-  explicit RegularFileOperation(JobContext& context) : context_(context) {}
-
-  void RejectTarget(const TargetPath& path, ErrorCode code) override {
-    context_.output.AddError(path, code == pb::STALE ? pb::NOT_FOUND : code);
-  }
-
- protected:
-  JobContext& GetContext() { return context_; }
-
-  // The command follows or counts symbolic links. Special files are skipped silently unless the user has named them.
-  void KeepRegularFiles(std::vector<WalkEntry>& files) {
-    std::erase_if(files, [this](const WalkEntry& file) {
-      if (file.entry.type == S_IFREG || file.entry.type == S_IFDIR) return false;
-      if (file.entry.type == S_IFLNK) {
-        pb::FileEvent event;
-        event.mutable_is_symlink();
-        context_.output.AddFileEvent(file.path, std::move(event));
-      } else if (file.path.IsTarget()) {
-        context_.output.AddError(file.path, pb::INVALID_ARGUMENT, "Not a regular file");
-      }
-      return true;
-    });
-  }
-
- private:
-  JobContext& context_;
-};
 
 class StateOperation : public RegularFileOperation {
  public:
@@ -100,7 +69,7 @@ class StateOperation : public RegularFileOperation {
         context.output.AddError(file.path, pb::ACCESS_DENIED);
         continue;
       }
-      if (has_pins && !pins_->AddPin(file.entry.attributes, response->files(index))) {
+      if (has_pins && !pins_->AddPin(file.entry.attributes.uid(), response->files(index))) {
         context.output.AddError(file.path, pb::PIN_LIMIT_EXCEEDED);
         continue;
       }

@@ -15,7 +15,8 @@ Task<Result<PinBudget>> PinBudget::Fetch(ShardRouter& router, pb::Credentials us
         co_await router.Call(shard, methods::kGetShardStatus, pb::Empty(), GetNow() + kRequestTimeout);
     FIRN_CO_RETURN_IF_ERROR(status);
     if (shard == kFirstShard) {
-      if (status->fast_tier_capacity() == 0) co_return pb::UNAVAILABLE;
+      if (status->fast_tier_capacity() == 0)
+        co_return Status(pb::UNAVAILABLE, "The capacity of the fast tier is not known yet");
       budget.free_total_bytes_ = status->pin_limit_bytes();
       budget.free_user_bytes_ = IsSuperuser(user) ? status->pin_limit_bytes() : status->user_pin_limit_bytes();
     }
@@ -27,17 +28,17 @@ Task<Result<PinBudget>> PinBudget::Fetch(ShardRouter& router, pb::Credentials us
   co_return budget;
 }
 
-bool PinBudget::AddPin(const pb::Attributes& file, const pb::HsmFileStatus& status) {
+bool PinBudget::AddPin(uint32_t file_owner, const pb::HsmFileStatus& status) {
   const bool has_user_flag = (status.flags() & (pb::HSM_USER_NO_ARCHIVE | pb::HSM_USER_NO_RELEASE)) != 0;
-  if (status.pin_end_ms_by_uid().contains(uid_) || (has_user_flag && file.uid() == uid_) ||
-      added_fids_.contains(file.fid())) {
+  if (status.pin_end_ms_by_uid().contains(uid_) || (has_user_flag && file_owner == uid_) ||
+      added_fids_.contains(status.fid())) {
     return true;
   }
   const uint64_t total_bytes = has_user_flag || !status.pin_end_ms_by_uid().empty() ? 0 : status.pinned_size();
   if (total_bytes > free_total_bytes_ || status.pinned_size() > free_user_bytes_) return false;
   free_total_bytes_ -= total_bytes;
   free_user_bytes_ -= status.pinned_size();
-  added_fids_.insert(file.fid());
+  added_fids_.insert(status.fid());
   return true;
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include <absl/container/flat_hash_set.h>
 
 #include "cluster/shard_router.h"
@@ -8,14 +10,16 @@
 
 namespace firn {
 
-// What one user can still pin, for a dry run that tells which pins the shards would refuse.
+// What one user can still pin, to tell in advance which pins the shards would refuse.
 class PinBudget {
  public:
   // Fails unless all shards answer and know the capacity of the fast tier.
   static Task<Result<PinBudget>> Fetch(ShardRouter& router, pb::Credentials user);
 
   // Returns false, and counts nothing, if the pin would exceed a limit.
-  bool AddPin(const pb::Attributes& file, const pb::HsmFileStatus& status);
+  bool AddPin(uint32_t file_owner, const pb::HsmFileStatus& status);
+
+  uint64_t GetFreeBytes() const { return std::min(free_total_bytes_, free_user_bytes_); }
 
  private:
   uint32_t uid_ = 0;

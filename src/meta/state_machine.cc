@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "meta/hsm/stage_commands.h"
 #include "meta/hsm/transitions.h"
 #include "meta/namespace/change_history.h"
 #include "meta/namespace/clean_layout.h"
@@ -120,6 +121,9 @@ pb::CommandResult ShardStateMachine::ApplyCommand(pb::Command& command) {
         AdvanceExpiryClock(state_, intents_.GetIntents(), command.hsm().retention_ns());
       TrimDeletions(state_, command.hsm().trim_deletions());
       break;
+    case pb::Command::kStage:
+      result.set_error(hsm::ApplyStageCommand(state_, command.stage()));
+      break;
     case pb::Command::kQuota:
       result.set_blocking_intent(quota::ApplyCommand(state_, intents_, command.quota()));
       break;
@@ -135,7 +139,6 @@ pb::CommandResult ShardStateMachine::ApplyCommand(pb::Command& command) {
       ApplyRecordParents(state_, command.record_parents());
       break;
     case pb::Command::kIndexInventory:
-    case pb::Command::kStage:
     case pb::Command::KIND_NOT_SET:
       AbortProcess(fmt::format("entry {} of shard {} has a command that this version does not know",
                                state_.entry_index(), state_.shard()));

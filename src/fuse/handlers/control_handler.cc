@@ -69,7 +69,9 @@ class ControlHandler : public IoctlHandler {
       co_return Status(pb::INVALID_ARGUMENT, fmt::format("the caller has no job {:#x}", request.job_id()));
     }
     const std::shared_ptr<Job> job = found->second;
-    if (request.has_batch() && !job->files) co_return Status(pb::INVALID_ARGUMENT, "this job takes no targets");
+    if ((request.has_batch() || request.ends_targets()) && !job->files)
+      co_return Status(pb::INVALID_ARGUMENT, "this job takes no targets");
+    if (request.ends_targets()) FIRN_CO_RETURN_IF_ERROR(job->files->EndTargets());
 
     const auto is_ready = [&] {
       return job->output.GetSize() >= kControlPayloadSize ||
@@ -118,7 +120,8 @@ class ControlHandler : public IoctlHandler {
     auto job = std::make_shared<Job>();
     job->uid = ioctl.caller.uid();
     if (options.has_files()) {
-      job->files = std::make_unique<FileJob>(JobContext{client_, ioctl.caller, options.files(), job->output});
+      job->files =
+          std::make_unique<FileJob>(JobContext{client_, ioctl.caller, options.files(), job->output, cleanup_tasks_});
     } else {
       job->cluster_job.Spawn(
           RunClusterJob({client_, network_, config_, job->output}, ioctl.caller, ioctl.fid, options));
@@ -133,6 +136,7 @@ class ControlHandler : public IoctlHandler {
   Client& client_;
   Network& network_;
   const ClusterConfig& config_;
+  TaskScope cleanup_tasks_;  // Cancelled jobs add to it, so it precedes them.
   std::map<uint64_t, uint64_t> job_ids_by_handle_;
   // An ioctl on another directory shares a job until it returns.
   std::map<uint64_t, std::shared_ptr<Job>> jobs_;

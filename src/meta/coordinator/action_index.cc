@@ -141,6 +141,34 @@ std::optional<Fid> ActionIndex::FindOldestAction(bool has_blocked_reader) const 
   return std::get<2>(*iterator);
 }
 
+std::vector<Fid> ActionIndex::ListActions(pb::QueueSection section, std::optional<pb::QueueCursor>& cursor,
+                                          size_t max_count, size_t search_limit) const {
+  const auto is_in_section = [section](const Entry& entry) {
+    if (section == pb::QUEUE_RUNNING) return entry.state == State::kRunning;
+    if (section == pb::QUEUE_BLOCKED_READERS) return entry.priority == Priority::kBlockedReader;
+    return (entry.priority == Priority::kArchive) == (section == pb::QUEUE_ARCHIVES);
+  };
+  // Merges both halves of entries_by_age_, so that a restore keeps its position when it gets a blocked reader.
+  const auto get_order = [](const AgeKey& key) { return std::pair(std::get<1>(key), std::get<2>(key)); };
+  const auto others_end = entries_by_age_.lower_bound({true, 0, 0});
+  auto other = section == pb::QUEUE_BLOCKED_READERS
+                   ? others_end
+                   : entries_by_age_.upper_bound({false, cursor->action_id(), cursor->fid()});
+  auto reader = entries_by_age_.upper_bound({true, cursor->action_id(), cursor->fid()});
+  std::vector<Fid> fids;
+  for (size_t count = 0; other != others_end || reader != entries_by_age_.end(); ++count) {
+    if (count == search_limit || fids.size() == max_count) return fids;
+    const bool takes_other =
+        other != others_end && (reader == entries_by_age_.end() || get_order(*other) < get_order(*reader));
+    const auto [action_id, fid] = get_order(takes_other ? *other++ : *reader++);
+    cursor->set_action_id(action_id);
+    cursor->set_fid(fid);
+    if (is_in_section(entries_.at(fid))) fids.push_back(fid);
+  }
+  cursor.reset();
+  return fids;
+}
+
 void ActionIndex::ListDemands(TimePoint now, size_t limit, pb::DemandReport& report) const {
   ListOnlineDemands(now, limit, limit, [](NodeId, uint64_t) { return true; }, report);
 }

@@ -13,6 +13,7 @@
 
 #include "common/function.h"
 #include "meta/hsm/records.h"
+#include "proto/queue.pb.h"
 #include "proto/tiering.pb.h"
 
 namespace firn::meta::hsm {
@@ -86,6 +87,11 @@ class ActionIndex {
 
   // The file with the earliest request among those with, or those without, a blocked reader.
   std::optional<Fid> FindOldestAction(bool has_blocked_reader) const;
+
+  // Up to `max_count` files of `section` after `cursor`, the earliest request first. Looks at no more than
+  // `search_limit` actions. Advances `cursor`, and resets it at the end.
+  std::vector<Fid> ListActions(pb::QueueSection section, std::optional<pb::QueueCursor>& cursor, size_t max_count,
+                               size_t search_limit) const;
 
  private:
   enum class State : uint8_t { kWaitingForSpace, kSuspended, kQueued, kDelayed, kTaken, kRunning };

@@ -175,6 +175,7 @@ Task<> ClaimService::LoadActions() {
     });
     index_changed_.NotifyAll();
   }
+  is_index_complete_ = true;
 }
 
 Task<> ClaimService::RunTimers() {

@@ -24,6 +24,8 @@ class ClaimService {
   Task<Result<pb::Empty>> Complete(pb::CompletionList request);
   Task<Result<pb::Layout>> GetClaimedLayout(const pb::GetClaimedLayoutRequest& request);
 
+  // A new leader loads the index in the background.
+  bool IsIndexComplete() const { return is_index_complete_; }
   ActionIndex& index() { return index_; }
   ActionWaiters& waiters() { return waiters_; }
   RecallTracker& GetRecalls() { return recalls_; }
@@ -37,6 +39,7 @@ class ClaimService {
 
   LeaderContext& context_;
   ActionIndex index_;
+  bool is_index_complete_ = false;
   ActionWaiters waiters_;
   Notifier index_changed_;
   RecallTracker recalls_{context_, index_, index_changed_};

@@ -72,6 +72,11 @@ class ShardCoordinator final : public Coordinator {
   auto Handle(NodeId, pb::SearchDirectoryRequest& request) { return SearchDirectory(context_, request); }
   auto Handle(NodeId, pb::ReportLostChunksRequest& request) { return objects_.ReportLostChunks(request); }
 
+  Task<Result<pb::ListActionsResponse>> Handle(NodeId, pb::ListActionsRequest& request) {
+    if (!claims_.IsIndexComplete()) co_return Status(pb::UNAVAILABLE, "the leader is still loading its queue");
+    co_return co_await ListActions(context_, claims_.index(), request);
+  }
+
   Task<Result<pb::PollAssignmentsResponse>> Handle(NodeId mover, pb::PollAssignmentsRequest& request) {
     FIRN_CO_RETURN_IF_ERROR(CheckScheduler());
     co_return co_await scheduler_->PollAssignments(mover, request);
@@ -128,8 +133,8 @@ void RegisterMethods(LeaderDispatcher<Coordinator>& dispatcher) {
   register_methods(methods::kClaimRestores, methods::kClaimArchives, methods::kRenew, methods::kComplete,
                    methods::kGetClaimedLayout, methods::kPollAssignments, methods::kReportDemand, methods::kWaitActions,
                    methods::kListObjects, methods::kCheckObjects, methods::kRelocateObjects, methods::kReportLostChunks,
-                   methods::kReportSpace, methods::kReportCapacity, methods::kGetHsmStatus, methods::kDescribeObjects,
-                   methods::kSearchDirectory);
+                   methods::kReportSpace, methods::kReportCapacity, methods::kGetHsmStatus, methods::kListActions,
+                   methods::kDescribeObjects, methods::kSearchDirectory);
 }
 
 }  // namespace firn::meta::hsm

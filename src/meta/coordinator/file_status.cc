@@ -8,6 +8,7 @@ namespace firn::meta::hsm {
 namespace {
 
 constexpr size_t kActionsPerPage = 256;
+constexpr size_t kSearchedActionsPerPage = 4096;
 
 ErrorCode GetLastFailure(const pb::Inode& inode) {
   const pb::ActionFailure& none = pb::ActionFailure::default_instance();
@@ -49,7 +50,9 @@ pb::HsmFileStatus DescribeInode(const ShardState& state, const ActionIndex& inde
   status.set_last_use_time_s(GetLastUseSeconds(inode));
   if (GetPinEnd(inode) > now_ms) status.set_pin_end_ms(GetPinEnd(inode));
   for (const pb::Pin& pin : inode.tiering().pins()) {
-    if (pin.end_ms() > now_ms) (*status.mutable_pin_end_ms_by_uid())[pin.uid()] = pin.end_ms();
+    if (pin.end_ms() <= now_ms) continue;
+    uint64_t& end_ms = (*status.mutable_pin_end_ms_by_uid())[pin.uid()];
+    end_ms = std::max(end_ms, pin.end_ms());
   }
   status.set_error(GetLastFailure(inode));
   if (inode.attributes().action() == pb::ACTION_NONE) return status;
@@ -75,17 +78,20 @@ Task<Result<pb::GetHsmStatusResponse>> GetHsmStatus(LeaderContext& context, cons
                                                     const pb::GetHsmStatusRequest& request) {
   FIRN_CO_RETURN_IF_ERROR(CheckBatchSize("fids", request.fids_size()));
   FIRN_CO_RETURN_IF_ERROR(co_await context.ConfirmLeadership());
-  const ShardState& state = context.GetState();
-  std::vector<Fid> fids(request.fids().begin(), request.fids().end());
-  if (fids.empty()) {
-    state.Scan(MakeKey(Table::kAction, request.after_fid()) + '\0', GetPrefixEnd(MakeKey(Table::kAction)),
-               [&fids](std::string_view key, std::string_view /*value*/) {
-                 fids.push_back(GetKeyInteger(key, 0));
-                 return fids.size() < kActionsPerPage;
-               });
-  }
   pb::GetHsmStatusResponse response;
-  for (const Fid fid : fids) *response.add_files() = DescribeFile(state, index, fid, request.include_objects());
+  for (const Fid fid : request.fids())
+    *response.add_files() = DescribeFile(context.GetState(), index, fid, request.include_objects());
+  co_return response;
+}
+
+Task<Result<pb::ListActionsResponse>> ListActions(LeaderContext& context, const ActionIndex& index,
+                                                  const pb::ListActionsRequest& request) {
+  FIRN_CO_RETURN_IF_ERROR(co_await context.ConfirmLeadership());
+  pb::ListActionsResponse response;
+  std::optional<pb::QueueCursor> cursor = request.after();
+  for (const Fid fid : index.ListActions(request.section(), cursor, kActionsPerPage, kSearchedActionsPerPage))
+    *response.add_files() = DescribeFile(context.GetState(), index, fid);
+  if (cursor) *response.mutable_cursor() = *cursor;
   co_return response;
 }
 

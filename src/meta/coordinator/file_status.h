@@ -13,6 +13,10 @@ pb::HsmFileStatus DescribeInode(const ShardState& state, const ActionIndex& inde
 Task<Result<pb::GetHsmStatusResponse>> GetHsmStatus(LeaderContext& context, const ActionIndex& index,
                                                     const pb::GetHsmStatusRequest& request);
 
+// `index` must have all actions.
+Task<Result<pb::ListActionsResponse>> ListActions(LeaderContext& context, const ActionIndex& index,
+                                                  const pb::ListActionsRequest& request);
+
 // Sets the oldest_ fields of `status`, in logarithmic time.
 void ReportOldestWait(const ShardState& state, const ActionIndex& index, pb::ShardStatus& status);
 

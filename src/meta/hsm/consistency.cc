@@ -4,6 +4,7 @@
 #include "meta/hsm/records.h"
 #include "meta/hsm/transitions.h"
 #include "meta/state/policy_index.h"
+#include "meta/state/stage_shares.h"
 
 namespace firn::meta::hsm {
 
@@ -35,6 +36,12 @@ std::vector<std::string> FindInconsistencies(const ShardState& state, const pb::
           "the archive object of an undeleted file has no owner record");
   const std::optional<PolicyKey> policy_key = GetPolicyKey(inode);
   require(!policy_key || state.Get(policy_key->Encode()), "the file is missing from its policy queue");
+  for (const pb::Pin& pin : inode.tiering().pins()) {
+    require(pin.stage_id() == 0 ||
+                (state.Get(MakeStageShareKey(pin.stage_id())) &&
+                 state.Get(MakeStageFileKey(pin.stage_id(), GetStageFileState(inode, pin), attributes.fid()))),
+            "the file is missing from a staging request that has pinned it");
+  }
   return errors;
 }
 

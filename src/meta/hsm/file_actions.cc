@@ -99,7 +99,9 @@ FileActions::FileActions(ShardState& state, pb::Inode& inode)
   was_queued_ = !was_running_;
 }
 
-uint64_t FileActions::QueueRestore(uint32_t uid, bool has_blocked_reader) {
+uint64_t FileActions::QueueRestore(uint32_t uid, RestoreCause cause) {
+  action_.set_is_only_for_staging(cause == RestoreCause::kStaging &&
+                                  (action_.restore_id() == 0 || action_.is_only_for_staging()));
   if (action_.restore_id() == 0) {
     AbandonAttempt();  // A running archive goes back to the queue, behind the restore.
     action_.set_restore_id(MakeActionId(GetUniqueEntryIndex(state_), pb::ACTION_RESTORE));
@@ -118,7 +120,7 @@ uint64_t FileActions::QueueRestore(uint32_t uid, bool has_blocked_reader) {
   }
   if (uid != action_.restore_uid() && rules::kRequestersMayCancel.AppliesTo(state_.entry_version()))
     action_.set_has_other_requester(true);
-  if (has_blocked_reader) action_.set_has_blocked_reader(true);
+  if (cause == RestoreCause::kBlockedReader) action_.set_has_blocked_reader(true);
   return action_.restore_id();
 }
 
@@ -138,7 +140,7 @@ uint64_t FileActions::QueueArchive(uint32_t uid, const pb::HsmFile& file) {
   action_.set_parent(file.parent());
   action_.set_name(file.name().substr(0, kMaxNameLength));
   if (inode_.attributes().is_released()) {
-    QueueRestore(uid, false);
+    QueueRestore(uid, RestoreCause::kRequest);
   } else {
     action_.set_size(inode_.attributes().size());
   }
@@ -336,6 +338,7 @@ void FileActions::ClearRestore() {
   action_.clear_restore_uid();
   action_.clear_has_blocked_reader();
   action_.clear_has_other_requester();
+  action_.clear_is_only_for_staging();
   action_.clear_locations();
   action_.clear_unneeded_size();
   action_.clear_failure_count();
@@ -368,6 +371,7 @@ void ReleaseContent(ShardState& state, pb::Inode& inode) {
 
 ErrorCode ReleaseIfAllowed(ShardState& state, pb::Inode& inode, const pb::ReleaseCheck& check) {
   if ((inode.hsm_flags() & pb::HSM_NO_RELEASE) != 0) return pb::NOT_PERMITTED;
+  if (IsStaged(state, inode)) return pb::STAGED;
   if (!IsArchivedAndClean(inode) || inode.attributes().action() == pb::ACTION_ARCHIVE) return pb::NOT_ARCHIVED;
   if (inode.hsm().object().is_checksum_computed()) return pb::NOT_ARCHIVED;
   if (check.error() != pb::OK) return check.error();

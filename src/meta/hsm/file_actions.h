@@ -17,7 +17,7 @@ class FileActions {
   bool IsRunning() const { return action_.mover() != 0; }
 
   // Each joins the existing action of its kind, if there is one, and returns the action's id.
-  uint64_t QueueRestore(uint32_t uid, bool has_blocked_reader);
+  uint64_t QueueRestore(uint32_t uid, RestoreCause cause);
   uint64_t QueueArchive(uint32_t uid, const pb::HsmFile& file);
 
   // Makes the restore reserve only the bytes that are still released. Returns whether that is a change.

@@ -63,17 +63,11 @@ void RecordAccess(ShardState& state, const pb::PolicyCommand::Access& access) {
 }
 
 void RemoveExceededPin(ShardState& state, const pb::PolicyCommand::FilePin& exceeded) {
-  std::optional<pb::Inode> inode = state.GetInode(exceeded.fid());
-  if (!inode) return;
-  RemovePins(*inode, [&](const pb::Pin& pin) { return pin.uid() == exceeded.uid(); });
-  state.PutInode(*inode);
+  UnpinFile(state, exceeded.fid(), [&](const pb::Pin& pin) { return pin.uid() == exceeded.uid(); });
 }
 
 void RemoveExpiredPins(ShardState& state, Fid fid) {
-  std::optional<pb::Inode> inode = state.GetInode(fid);
-  if (!inode) return;
-  RemovePins(*inode, [&](const pb::Pin& pin) { return pin.end_ms() <= ToEpochMilliseconds(state.entry_time()); });
-  state.PutInode(*inode);
+  UnpinFile(state, fid, [&](const pb::Pin& pin) { return pin.end_ms() <= ToEpochMilliseconds(state.entry_time()); });
 }
 
 void CorrectTimes(ShardState& state, Fid fid) {

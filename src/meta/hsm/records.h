@@ -23,6 +23,8 @@ void RecordComputedChecksum(pb::ArchiveObject& object, uint64_t checksum);
 
 // ---- Actions
 
+enum class RestoreCause : uint8_t { kRequest, kBlockedReader, kStaging };
+
 // One entry can queue both actions of a file, so the lowest bit of an id is its kind.
 constexpr uint64_t MakeActionId(uint64_t entry_index, pb::ActionKind kind) {
   return entry_index * 2 + (kind == pb::ACTION_RESTORE ? 1 : 0);

@@ -53,7 +53,10 @@ uint64_t RequestArchive(ShardState& state, pb::Inode& inode, uint32_t uid, const
 bool RequestPin(const ShardState& state, pb::Inode& inode, const pb::MutateCommand& command, const pb::HsmFile& file) {
   const auto duration_ms = std::min<uint64_t>(file.pin_duration_ms(), ToMilliseconds(kMaxPinDuration));
   if (duration_ms != 0 && command.has_pin_limits()) {
-    return AddPin(state, inode, command.caller().uid(), duration_ms, command.pin_limits());
+    pb::Pin pin;
+    pin.set_uid(command.caller().uid());
+    pin.set_end_ms(ToEpochMilliseconds(state.entry_time()) + duration_ms);
+    return AddPin(state, inode, pin, command.pin_limits()) == pb::OK;
   }
   ExtendGraceTime(state, inode, duration_ms);  // A pin in a stored entry without limits has no owner.
   return true;
@@ -61,7 +64,9 @@ bool RequestPin(const ShardState& state, pb::Inode& inode, const pb::MutateComma
 
 void RequestUnpin(ShardState& state, pb::Inode& inode, const pb::Credentials& caller) {
   if (GetPinEnd(inode) == 0) return;
-  RemovePins(inode, [&](const pb::Pin& pin) { return IsSuperuser(caller) || pin.uid() == caller.uid(); });
+  RemovePins(inode, [&](const pb::Pin& pin) {
+    return pin.stage_id() == 0 && (IsSuperuser(caller) || pin.uid() == caller.uid());
+  });
   if (IsSuperuser(caller)) inode.mutable_tiering()->clear_grace_end_ms();
   state.PutInode(inode);
 }
@@ -72,18 +77,8 @@ uint64_t RequestRestore(ShardState& state, pb::Inode& inode, uint32_t uid, const
     if (file.pin_duration_ms() != 0) state.PutInode(inode);
     return 0;
   }
-  if (inode.released_length() == 0) {
-    FinishRestore(state, inode);
-    if (rules::kRestoredImportsAreArchived.AppliesTo(state.entry_version()) && IsArchivedAndClean(inode) &&
-        NeedsOwnCopies(inode))
-      RequestArchive(state, inode, uid, file);
-    state.PutInode(inode);
-    return 0;
-  }
-  FileActions actions(state, inode);
-  OfferNameHint(state, inode, file);
-  const uint64_t action_id = actions.QueueRestore(uid, has_blocked_reader);
-  actions.Store();
+  const uint64_t action_id =
+      StartRestore(state, inode, uid, file, has_blocked_reader ? RestoreCause::kBlockedReader : RestoreCause::kRequest);
   state.PutInode(inode);
   return action_id;
 }
@@ -156,6 +151,33 @@ pb::ItemResult ApplyItem(ShardState& state, const pb::MutateCommand& command, in
 }
 
 }  // namespace
+
+uint64_t StartRestore(ShardState& state, pb::Inode& inode, uint32_t uid, const pb::HsmFile& file, RestoreCause cause) {
+  if (inode.released_length() == 0) {
+    FinishRestore(state, inode);
+    if (rules::kRestoredImportsAreArchived.AppliesTo(state.entry_version()) && IsArchivedAndClean(inode) &&
+        NeedsOwnCopies(inode))
+      RequestArchive(state, inode, uid, file);
+    return 0;
+  }
+  FileActions actions(state, inode);
+  OfferNameHint(state, inode, file);
+  const uint64_t action_id = actions.QueueRestore(uid, cause);
+  actions.Store();
+  return action_id;
+}
+
+void UnpinFile(ShardState& state, Fid fid, FunctionRef<bool(const pb::Pin&)> predicate) {
+  std::optional<pb::Inode> inode = state.GetInode(fid);
+  if (!inode) return;
+  RemovePins(*inode, predicate);
+  FileActions actions(state, *inode);
+  if (inode->tiering().pins().empty() && actions.action().is_only_for_staging() && actions.action().archive_id() == 0) {
+    actions.EndAll(pb::CANCELED);
+    actions.Store();
+  }
+  state.PutInode(*inode);
+}
 
 ErrorCode ChangeFlags(const ShardState& state, const pb::Credentials& caller, const pb::PinLimits& pin_limits,
                       const pb::HsmFile& file, pb::Inode& inode) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "meta/state/shard_state.h"
+#include "meta/hsm/records.h"
 
 // The coordinator's part of the replicated state machine. Deterministic; runs on every replica.
 namespace firn::meta::hsm {
@@ -11,6 +11,14 @@ void ApplyRequest(ShardState& state, const pb::MutateCommand& command, pb::Mutat
 // Applies the flags of `file` to `inode`, which the caller stores.
 ErrorCode ChangeFlags(const ShardState& state, const pb::Credentials& caller, const pb::PinLimits& pin_limits,
                       const pb::HsmFile& file, pb::Inode& inode);
+
+// Queues or joins the restore of the released file `inode`, which the caller stores. Returns the id of that action, or
+// 0 if the file has no released data and so is resident now.
+uint64_t StartRestore(ShardState& state, pb::Inode& inode, uint32_t uid, const pb::HsmFile& file, RestoreCause cause);
+
+// Removes the pins of `fid` that `predicate` selects. With its last pin, cancels a restore that only staging requests
+// have asked for.
+void UnpinFile(ShardState& state, Fid fid, FunctionRef<bool(const pb::Pin&)> predicate);
 
 // Applies a command that the Coordinator proposed.
 void ApplyCommand(ShardState& state, const pb::HsmCommand& command, pb::HsmResult& result);

@@ -92,7 +92,10 @@ pb::Action EndActions(ShardState& state, pb::Inode& inode) {
 void QueueActions(ShardState& state, pb::Inode& inode, const pb::Action& action) {
   if (inode.attributes().is_released() && !inode.hsm().has_object()) return;
   hsm::FileActions actions(state, inode);
-  if (action.restore_id() != 0 && inode.attributes().is_released()) actions.QueueRestore(action.restore_uid(), false);
+  if (action.restore_id() != 0 && inode.attributes().is_released()) {
+    actions.QueueRestore(action.restore_uid(),
+                         action.is_only_for_staging() ? hsm::RestoreCause::kStaging : hsm::RestoreCause::kRequest);
+  }
   if (action.archive_id() != 0 && (!IsArchivedAndClean(inode) || hsm::NeedsOwnCopies(inode))) {
     pb::HsmFile file;
     file.set_parent(action.parent());

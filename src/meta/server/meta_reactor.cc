@@ -8,6 +8,7 @@
 #include "cluster/reclamation_methods.h"
 #include "cluster/session_report.h"
 #include "cluster/split_methods.h"
+#include "cluster/stage_methods.h"
 #include "meta/membership/map_group.h"
 #include "meta/recovery/methods.h"
 #include "meta/txn/methods.h"
@@ -181,6 +182,18 @@ void MetaReactor::RegisterMethods() {
   auto aggregator = MakeDispatcher<quota::UsageAggregator>(&Leader::usage_aggregator);
   aggregator.Register(methods::kExchangeUsage, &quota::UsageAggregator::Exchange);
   aggregator.Register(methods::kWaitForQuotas, &quota::UsageAggregator::WaitForQuotas);
+
+  auto registry = MakeDispatcher<StageRegistry>(&Leader::stage_registry);
+  registry.Register(methods::kBeginStage, &StageRegistry::BeginStage);
+  registry.Register(methods::kRenewStage, &StageRegistry::RenewStage);
+  registry.Register(methods::kCommitStage, &StageRegistry::CommitStage);
+  registry.Register(methods::kEndStage, &StageRegistry::EndStage);
+  registry.Register(methods::kListStages, &StageRegistry::ListStages);
+  registry.Register(methods::kGetStagePhases, &StageRegistry::GetStagePhases);
+  auto shares = MakeDispatcher<StageShareService>(&Leader::stage_shares);
+  shares.Register(methods::kAddStageFiles, &StageShareService::AddFiles);
+  shares.Register(methods::kGetStageShares, &StageShareService::GetShares);
+  shares.Register(methods::kSyncStageShare, &StageShareService::SyncShare);
 
   auto coordinator =
       MakeDispatcher<hsm::Coordinator>([](Leader& leader) -> hsm::Coordinator& { return *leader.coordinator; });

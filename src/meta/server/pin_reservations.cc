@@ -19,9 +19,9 @@ uint64_t GetUserBytes(const pb::PinnedBytes& pinned, uint32_t uid) {
 
 }  // namespace
 
-PinReservations::Reservation::Reservation(PinReservations& owner, const pb::MutateCommand& command)
-    : owner_(owner), uid_(command.caller().uid()), is_superuser_(IsSuperuser(command.caller())) {
-  for (const pb::HsmFile& file : command.mutation().hsm().files()) fids_.insert(file.fid());
+PinReservations::Reservation::Reservation(PinReservations& owner, const pb::Credentials& caller, const Files& files)
+    : owner_(owner), uid_(caller.uid()), is_superuser_(IsSuperuser(caller)) {
+  for (const pb::HsmFile& file : files) fids_.insert(file.fid());
   owner.reservations_.push_back(this);
 }
 

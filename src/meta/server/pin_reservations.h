@@ -14,10 +14,12 @@ namespace firn::meta {
 // two concurrent requests on different shards at least one sees the other, and the cluster's limits hold.
 class PinReservations {
  public:
+  using Files = google::protobuf::RepeatedPtrField<pb::HsmFile>;
+
   // Lasts until it is destroyed.
   class Reservation {
    public:
-    Reservation(PinReservations& owner, const pb::MutateCommand& command);
+    Reservation(PinReservations& owner, const pb::Credentials& caller, const Files& files);
     Reservation(const Reservation&) = delete;
     ~Reservation() { owner_.reservations_.remove(this); }
 

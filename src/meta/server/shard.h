@@ -25,6 +25,8 @@
 #include "meta/server/reclamation_service.h"
 #include "meta/server/recovery_service.h"
 #include "meta/server/session_service.h"
+#include "meta/server/stage_registry.h"
+#include "meta/server/stage_share_service.h"
 #include "meta/server/transaction_participant.h"
 
 namespace firn::meta {
@@ -46,6 +48,8 @@ struct Leader {
   SessionService sessions{core};
   LockService locks{core};
   MutationService mutations{core, transactions, releases, tiering};
+  StageRegistry stage_registry{core};
+  StageShareService stage_shares{core, tiering};
   PolicyTimeCorrector time_corrector{core};
   OrphanCollector orphans{core};
   LayoutCleaner layouts{core};

@@ -133,18 +133,28 @@ Task<> TieringService::EndExceededPins(pb::PolicyCommand command) {
 Task<Result<LeaderCore::Applied>> TieringService::ProposePinChange(pb::Command& command) {
   std::optional<PinReservations::Reservation> reservation;
   if (command.mutate().mutation().hsm().verb() != pb::HSM_UNPIN) {
-    reservation.emplace(pin_reservations_, command.mutate());
-    if (!co_await WaitForDirective(kRequestTimeout / 2)) {
-      co_return Status(pb::UNAVAILABLE, "the capacity of the fast tier and the pins of other shards are not known");
-    }
-    *command.mutable_mutate()->mutable_pin_limits() = reservation->ComputeLimits(directive_);
+    const Result<pb::PinLimits> limits =
+        co_await ReservePins(command.mutate().caller(), command.mutate().mutation().hsm().files(), reservation);
+    FIRN_CO_RETURN_IF_ERROR(limits);
+    *command.mutable_mutate()->mutable_pin_limits() = *limits;
   }
   Result<LeaderCore::Applied> applied = co_await core_.Propose(command, GetNow() + kRequestTimeout);
   reservation.reset();
-  // The caller's next request, on any shard, should be checked against the new totals.
-  co_await WaitForDirective(kPinReportTimeout);
+  co_await ReportPins();
   co_return applied;
 }
+
+Task<Result<pb::PinLimits>> TieringService::ReservePins(
+    const pb::Credentials& caller, const PinReservations::Files& files,
+    std::optional<PinReservations::Reservation>& output_reservation) {
+  output_reservation.emplace(pin_reservations_, caller, files);
+  if (!co_await WaitForDirective(kRequestTimeout / 2)) {
+    co_return Status(pb::UNAVAILABLE, "the capacity of the fast tier and the pins of other shards are not known");
+  }
+  co_return output_reservation->ComputeLimits(directive_);
+}
+
+Task<> TieringService::ReportPins() { co_await WaitForDirective(kPinReportTimeout); }
 
 Task<bool> TieringService::WaitForDirective(Duration timeout) {
   const uint64_t report = awaited_report_ = report_count_ + 1;

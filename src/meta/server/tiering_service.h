@@ -39,6 +39,12 @@ class TieringService {
   // the limits are unknown.
   Task<Result<LeaderCore::Applied>> ProposePinChange(pb::Command& command);
 
+  // Returns the limits under which entries may pin `files` while `output_reservation` lasts, or UNAVAILABLE.
+  Task<Result<pb::PinLimits>> ReservePins(const pb::Credentials& caller, const PinReservations::Files& files,
+                                          std::optional<PinReservations::Reservation>& output_reservation);
+  // Lets the caller's next request, on any shard, be checked against this shard's current pins.
+  Task<> ReportPins();
+
   // For MutateResponse.write_rate_limit.
   uint64_t GetWriteRateLimit() const;
 

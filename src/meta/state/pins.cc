@@ -10,8 +10,19 @@
 namespace firn::meta {
 namespace {
 
-// Bounds the size of an inode.
-constexpr int kMaxPinsPerFile = 1024;
+// These bound the size of an inode, and keep one user's staging requests from excluding those of others.
+constexpr int kMaxPlainPinsPerFile = 1024;
+constexpr int kMaxStagePinsPerFile = 4096;
+constexpr int kMaxStagePinsPerFileAndUser = 1024;
+
+bool HasRoomForPin(const pb::Inode& inode, const pb::Pin& new_pin) {
+  const auto& pins = inode.tiering().pins();
+  const auto plain_count = std::ranges::count(pins, uint64_t{0}, &pb::Pin::stage_id);
+  if (new_pin.stage_id() == 0) return plain_count < kMaxPlainPinsPerFile;
+  const auto is_own = [&](const pb::Pin& pin) { return pin.stage_id() != 0 && pin.uid() == new_pin.uid(); };
+  return pins.size() - plain_count < kMaxStagePinsPerFile &&
+         std::ranges::count_if(pins, is_own) < kMaxStagePinsPerFileAndUser;
+}
 
 uint64_t DecodeTotal(std::string_view value) { return ConsumeBigEndian<uint64_t>(value); }
 
@@ -49,9 +60,16 @@ bool IsPinnedBy(const pb::Inode& inode, uint32_t uid) { return std::ranges::coun
 std::vector<uint32_t> ListPinningUids(const pb::Inode& inode) {
   std::vector<uint32_t> uids;
   for (const pb::Pin& pin : inode.tiering().pins()) uids.push_back(pin.uid());
-  const uint32_t owner = inode.attributes().uid();
-  if (IsPinnedByFlag(inode) && std::ranges::count(uids, owner) == 0) uids.push_back(owner);
+  if (IsPinnedByFlag(inode)) uids.push_back(inode.attributes().uid());
+  std::ranges::sort(uids);
+  uids.erase(std::ranges::unique(uids).begin(), uids.end());
   return uids;
+}
+
+bool IsStaged(const ShardState& state, const pb::Inode& inode) {
+  return std::ranges::any_of(inode.tiering().pins(), [&state](const pb::Pin& pin) {
+    return pin.stage_id() != 0 && pin.end_ms() > ToEpochMilliseconds(state.entry_time());
+  });
 }
 
 uint64_t GetPinEnd(const pb::Inode& inode) {
@@ -103,22 +121,20 @@ bool FitsPinLimits(const ShardState& state, const pb::Inode& inode, uint32_t uid
   return GetUserPinTotal(state, uid) + size <= limits.user_bytes();
 }
 
-bool AddPin(const ShardState& state, pb::Inode& inode, uint32_t uid, uint64_t duration_ms,
-            const pb::PinLimits& limits) {
+ErrorCode AddPin(const ShardState& state, pb::Inode& inode, const pb::Pin& pin, const pb::PinLimits& limits) {
   if (rules::kPinnedSizesAreCapped.AppliesTo(state.entry_version()))
     inode.mutable_tiering()->set_caps_pinned_size(true);
-  if (GetCountedSize(inode) == 0 && !rules::kPinnedSizesAreCapped.AppliesTo(state.entry_version())) return true;
-  const uint64_t end_ms = ToEpochMilliseconds(state.entry_time()) + duration_ms;
+  if (GetCountedSize(inode) == 0 && !rules::kPinnedSizesAreCapped.AppliesTo(state.entry_version())) return pb::OK;
   auto& pins = *inode.mutable_tiering()->mutable_pins();
-  if (const auto pin = std::ranges::find(pins, uid, &pb::Pin::uid); pin != pins.end()) {
-    pin->set_end_ms(std::max(pin->end_ms(), end_ms));
-    return true;
+  for (pb::Pin& existing : pins) {
+    if (existing.uid() != pin.uid() || existing.stage_id() != pin.stage_id()) continue;
+    existing.set_end_ms(std::max(existing.end_ms(), pin.end_ms()));
+    return pb::OK;
   }
-  if (!FitsPinLimits(state, inode, uid, limits) || pins.size() >= kMaxPinsPerFile) return false;
-  pb::Pin& pin = *pins.Add();
-  pin.set_uid(uid);
-  pin.set_end_ms(end_ms);
-  return true;
+  if (!FitsPinLimits(state, inode, pin.uid(), limits)) return pb::PIN_LIMIT_EXCEEDED;
+  if (!HasRoomForPin(inode, pin)) return pb::TOO_MANY_LINKS;
+  *pins.Add() = pin;
+  return pb::OK;
 }
 
 void RemovePins(pb::Inode& inode, FunctionRef<bool(const pb::Pin&)> predicate) {

@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "common/result.h"
 #include "meta/state/policy_index.h"
 #include "proto/tiering.pb.h"
 
@@ -24,6 +25,8 @@ bool IsPinnedByFlag(const pb::Inode& inode);
 bool IsPinned(const pb::Inode& inode);
 bool IsPinnedBy(const pb::Inode& inode, uint32_t uid);
 std::vector<uint32_t> ListPinningUids(const pb::Inode& inode);
+// Whether a staging request has a pin that has not expired.
+bool IsStaged(const ShardState& state, const pb::Inode& inode);
 
 // The time before which pins or a grace time keep the policy from releasing `inode`.
 uint64_t GetPinEnd(const pb::Inode& inode);
@@ -42,8 +45,9 @@ bool FitsPinLimits(const ShardState& state, const pb::Inode& inode, uint32_t uid
 
 // The caller of the following stores the inode.
 
-// Adds or extends the pin of `uid`. Returns false if a new one would exceed `limits`.
-bool AddPin(const ShardState& state, pb::Inode& inode, uint32_t uid, uint64_t duration_ms, const pb::PinLimits& limits);
+// Adds `pin`, or extends the one with its uid and stage_id. Fails with PIN_LIMIT_EXCEEDED if a new one would exceed
+// `limits`, or with TOO_MANY_LINKS if the file has too many pins.
+ErrorCode AddPin(const ShardState& state, pb::Inode& inode, const pb::Pin& pin, const pb::PinLimits& limits);
 
 void RemovePins(pb::Inode& inode, FunctionRef<bool(const pb::Pin&)> predicate);
 

@@ -12,6 +12,7 @@
 #include "meta/state/lease_keys.h"
 #include "meta/state/pins.h"
 #include "meta/state/policy_index.h"
+#include "meta/state/stage_shares.h"
 #include "meta/state/versions.h"
 
 namespace firn::meta {
@@ -40,7 +41,7 @@ void SetUnstoredAttributes(const pb::ShardHeader& header, Fid fid, pb::Inode& in
 bool IsVisibleRecord(std::string_view key, pb::CommandVersion version) {
   const auto table = static_cast<Table>(key.front());
   return table == Table::kInode || table == Table::kEntry || table == Table::kXattrs || table == Table::kQuota ||
-         (table == Table::kIntent && rules::kIntentsCountAsChanges.AppliesTo(version));
+         table == Table::kStage || (table == Table::kIntent && rules::kIntentsCountAsChanges.AppliesTo(version));
 }
 
 void UpdateReclamationIndex(ShardState& state, const pb::Attributes& previous, bool needs_reclamation) {
@@ -206,6 +207,7 @@ void ShardState::PutInode(pb::Inode& inode) {
     UpdatePolicyIndex(*this, *previous, inode);
     LogInodeChange(*this, *previous, inode);
     UpdateReclamationIndex(*this, previous->attributes(), NeedsReclamation(attributes));
+    UpdateStageShares(*this, *previous, inode);
     const uint32_t bits = GetChangedBits(*previous, inode);
     if (bits != 0) effects_.changed_leases.push_back(MakeInodeLease(fid, bits));
   }
@@ -230,6 +232,7 @@ void ShardState::DeleteInode(Fid fid) {
   if (const auto previous = GetSharedInode(fid)) {
     usage_.RecordChange(fid, GetCharge(*previous), {});
     UpdateReclamationIndex(*this, previous->attributes(), false);
+    UpdateStageShares(*this, *previous, pb::Inode::default_instance());
     if (previous->attributes().has_partitions()) Delete(MakeKey(Table::kDirectoryLayout, fid));
     if (rules::kPinTotalsCoverAllInodes.AppliesTo(entry_version_))
       UpdatePinTotals(*this, *previous, pb::Inode::default_instance());

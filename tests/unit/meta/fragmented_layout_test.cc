@@ -152,7 +152,7 @@ class FragmentedLayoutTest : public StateMachineFixture {
     pb::Completion& completion = *command.mutable_hsm()->mutable_complete()->add_completions();
     ChangeInode([&](ShardState& state, pb::Inode& inode) {
       hsm::FileActions actions(state, inode);
-      actions.QueueRestore(0, false);
+      actions.QueueRestore(0, hsm::RestoreCause::kRequest);
       *completion.mutable_attempt() = actions.StartAttempt(/*mover=*/9).attempt();
       actions.Store();
     });
