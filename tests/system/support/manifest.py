@@ -21,7 +21,7 @@ def write_volumes(cluster, contents_by_path, node_indexes=(0, 1)):
     """Stores the contents in a new volume on each node, and returns the rows of their manifest."""
     number = random.getrandbits(40)
     rows = []
-    volume = b""
+    volume = bytearray()
     for path, content in contents_by_path.items():
         volume += PADDING
         locations = [field for index in node_indexes for field in (f"archive-{index}", number, len(volume))]
