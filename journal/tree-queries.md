@@ -1,0 +1,45 @@
+# Tree queries
+
+2027-01-10. A nightly `find` through the mount ran at 16,000 files a second, which is 26 hours for 1.5 billion files. The aim was 20 times that, with the
+main job's p99 at most doubled.
+
+## Who walks
+
+Only the chosen design was built; the other verdicts are from reasoning.
+
+| Option | Verdict |
+| --- | --- |
+| Each shard scans its inode table, and paths are resolved for the matches | Sequential, but an inode has no name, so each match costs a search of its directory. A query on one project would read all 1.5 billion inodes, and permissions would be checked last |
+| A second database, fed by the change log | It falls behind, which is what sites complain of |
+| Shards pass subdirectories to each other, and stream to the client | Each shard would keep a queue for each query, which a failover loses, and Ctrl-C needs a protocol |
+| A shard descends by itself within one request | Fewer requests, but a depth-first descent finds the other shards' directories late, so they idle |
+| **The mount keeps the queue, and hands up to 128 directories at a time to their shard** | Chosen. A request is a pure read, so a failover is a retry and cancellation is the absence of the next request |
+
+The queue is bounded by the tree's depth. A shard with few tasks takes those nearest to the root, which makes work for the others, and one with many takes the deepest. That alone
+is not bounded: one shard can list ten million subdirectories of a slower one. So above 65,536 only the deepest tasks of all shards are handed out.
+
+## What a shard cannot answer alone
+
+| Case | Handling |
+| --- | --- |
+| A rename has left the inode on another shard | The entry goes back to the mount, and from there to that shard |
+| A client buffers writes, so the size and the mtime are old; or a directory is split, so its mtime is that of one partition | The mount gets the attributes as for `stat`, and sends them back. So the filter exists once, on the shards |
+| An acknowledged transaction still has its intent | The request waits for the intents that existed at its arrival, and only on the inodes that it reads. Waiting for all would let one dead shard stop every query |
+
+A query does not wait for revocations. It can show a name whose `create` has not returned, and which a third mount does not see yet. Registering the read would delay later changes of
+128 directories for one paused mount.
+
+## `--unused-for`
+
+Its answer deletes data. Under `relatime`, reads for a day after an update leave no trace, so comparing the atime would list a file up to a day early. `GetLatestPossibleUse` adds that day, unless the
+atime was not after the mtime or the ctime, when any read would have changed it. The time of the last use that the tiering policy keeps was rejected: it ignores `utimensat`, and small files have none.
+
+## Hard links in `du`
+
+Counting a file once needs the set of those seen. `Inode.parents` could choose one name without a set, but only with a test of ancestry for each other name. The set is kept by the command and not by the mount,
+so that a tree of `cp -al` copies cannot exhaust the memory of a process that all users of the host need. That memory is not bounded.
+
+## Sharing the shard's thread
+
+A worker thread with a snapshot would leave the loop alone, but each snapshot first writes the store's buffer back, and it could not see handles or intents. So queries run on the loop, in steps of 128 entries.
+After 200 us they pause for as long as they ran if the shard has changed in the last 100 ms, and otherwise only yield. Inodes with neighbouring FIDs are read with one scan, which bypasses the cache that the main job uses.
