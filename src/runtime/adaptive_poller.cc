@@ -18,6 +18,8 @@ namespace {
 // A thread polls only while its average wait is below the poll duration.
 constexpr int kAverageWeight = 8;
 constexpr Duration kMaxRecordedWait = 20ms;
+// A thread with a shorter average wait counts as busy. See journal/main-job-tail.md.
+constexpr Duration kMaxBusyWait = 150us;
 
 // A longer sched_yield shows that the thread shares its core with a busy one. A sleeping thread preempts that one when
 // it is woken and a polling thread does not, so polling is suspended once such yields have taken a tenth of the time,
@@ -108,7 +110,7 @@ bool AdaptivePoller::Poll(TimePoint start, FunctionRef<bool()> is_ready) {
   for (TimePoint now = start; now < start + max_poll_duration_;) {
     if (is_ready()) return true;
     if (awake_thread_count.load(std::memory_order_relaxed) > GetMaxAwakeThreadCount()) return false;
-    if (!IsLoadBelowPollingLimit(now)) return false;
+    if (!IsLoadBelowPollingLimit(now, average_wait_ < kMaxBusyWait)) return false;
     const TimePoint previous = now;
     sched_yield();
     now = ReadMonotonicClock();

@@ -57,6 +57,8 @@ void OpenMachineLoad() { GetMachineLoad(); }
 
 void RaisePollingLimit() { limit_percent = kRaisedLimitPercent; }
 
-bool IsLoadBelowPollingLimit(TimePoint now) { return GetMachineLoad().GetRunnablePercent(now) <= limit_percent; }
+bool IsLoadBelowPollingLimit(TimePoint now, bool is_thread_busy) {
+  return GetMachineLoad().GetRunnablePercent(now) <= (is_thread_busy ? kRaisedLimitPercent : limit_percent);
+}
 
 }  // namespace firn

@@ -12,6 +12,7 @@ void OpenMachineLoad();
 // Lets the calling thread poll until 80% of the cores are in use, instead of 50%. For one that many callers wait for.
 void RaisePollingLimit();
 
-bool IsLoadBelowPollingLimit(TimePoint now);
+// A busy thread has the raised limit too, because each wakeup that it saves costs little polling.
+bool IsLoadBelowPollingLimit(TimePoint now, bool is_thread_busy);
 
 }  // namespace firn
