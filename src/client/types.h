@@ -83,6 +83,9 @@ struct InodeInfo {
   pb::Attributes attributes;
   TimePoint attributes_expiry;
   TimePoint name_expiry;  // Set by lookups, if every user may search the parent or the observer checks that.
+  // Set if the size in `attributes` includes a write that began after the read and is uncommitted. Another client may
+  // have changed the size between the two, so the file may never have that one.
+  std::optional<uint64_t> size_before_write;
 };
 
 struct DirectoryPage {

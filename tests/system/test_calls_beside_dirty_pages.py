@@ -59,18 +59,22 @@ def test_growing_a_file_with_many_dirty_pages_is_bounded(cluster):
             call_within(30, file.truncate, 2 * size)
 
 
-def test_growing_a_file_with_scattered_dirty_pages_ends_while_data_nodes_are_down(cluster):
+@pytest.mark.parametrize(("old_factor", "new_factor", "flush_errno"), [(1, 2, 0), (2, 1, errno.ETIMEDOUT)])
+def test_resizing_a_file_with_scattered_dirty_pages_ends_while_data_nodes_are_down(
+    cluster, old_factor, new_factor, flush_errno
+):
+    """The kernel writes back all pages only after a truncation that lowers its size."""
     size = 512 * MIB
     data_nodes = cluster.list_processes("data")
     descriptor = os.open(cluster.mounts[0] / "file", os.O_CREAT | os.O_RDWR)
-    os.ftruncate(descriptor, size)
-    with mmap.mmap(descriptor, 0) as mapping:
+    os.ftruncate(descriptor, old_factor * size)
+    with mmap.mmap(descriptor, size) as mapping:
         for offset in range(0, size, 64 * MIB):
             mapping[offset] = 1
         with cluster.pause(*data_nodes):
-            call_within(30, os.ftruncate, descriptor, 2 * size)
+            call_within(30, os.ftruncate, descriptor, new_factor * size)
         time.sleep(3)
-        assert get_errno(mapping.flush) == errno.ETIMEDOUT
+        assert get_errno(mapping.flush) == flush_errno
         mapping[1] = 1
         mapping.flush()
     os.close(descriptor)

@@ -93,7 +93,10 @@ bool CachedFile::HasStalePages(uint64_t data_version) const {
 
 bool CachedFile::IsSizeOutdated() const {
   const FileVersion& version = announced_version;
-  return HasReader() && version.size > min_size && (IsUpdating() || version.data_version > size_version);
+  if (!HasReader()) return false;
+  // A truncation sets min_size even if its update has not ended.
+  if (version.size <= min_size) return update_size > 0 && version.data_version > size_version;
+  return IsUpdating() || version.data_version > size_version;
 }
 
 bool CachedFile::IsSafeFill(const PageFill& fill, uint64_t end) const {

@@ -129,6 +129,7 @@ Task<Status> ReplyPreparer::PrepareReply(pb::Attributes& attributes, ReplyKind k
     FIRN_CO_RETURN_IF_ERROR(decision);
     may_shrink = *decision;
   }
+  const TimePoint truncation_time = GetNow();
   if (!IsConditional(kind) && may_shrink) co_await ProtectLastPage(fid, size, kind);
   // The kernel drops the pages itself after a SETATTR that changes the size.
   const bool drops_stale_pages = kind == ReplyKind::kStatus || (IsConditional(kind) && !may_shrink);
@@ -137,6 +138,12 @@ Task<Status> ReplyPreparer::PrepareReply(pb::Attributes& attributes, ReplyKind k
   bool is_synchronized = co_await updater_.Synchronize(
       fid, kind == ReplyKind::kTruncate ? 0 : size, version, drops_stale_pages,
       start_time + (holds_no_lock ? SizeUpdater::kUpdateTimeout : Resizer::kLockedUpdateTimeout));
+  // The kernel applies this reply only when its thread runs again, and other mounts can write below `size` before that.
+  // If a dirty page blocks the update, IsSizeOutdated delays them instead.
+  if (is_synchronized && kind == ReplyKind::kTruncate) {
+    const Duration timeout = files_.MayHaveDirtyPages(fid) ? kDirtyPageTimeout : Resizer::kLockedUpdateTimeout;
+    co_await updater_.Synchronize(fid, size, version, /*drops_stale_pages=*/false, truncation_time + timeout);
+  }
   // A read waits as long for dirty pages as for data. lseek(2) holds the inode's lock.
   if (!is_synchronized && kind == ReplyKind::kFileSize && files_.MayHaveDirtyPages(fid) &&
       (co_await ReadSystemCall(thread)).number != SYS_lseek) {
@@ -162,7 +169,7 @@ Task<Status> ReplyPreparer::PrepareReply(pb::Attributes& attributes, ReplyKind k
     file->RecordShrink(attributes.size());
     file->min_size = file->max_size = attributes.size();
     file->has_read_only_resize = kind == ReplyKind::kReadOnlyResize;
-    if (kind == ReplyKind::kResize) file->former_sizes.clear();
+    if (kind == ReplyKind::kResize || kind == ReplyKind::kTruncate) file->former_sizes.clear();
     if (IsResize(kind)) {
       resizer_.RecordResizeReply(fid);
     } else {

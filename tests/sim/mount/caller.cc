@@ -143,9 +143,10 @@ Task<> SimulatedCaller::CheckAccess(const FileHistory& history) {
 
 // Without ptrace, the mount cannot repeat a page fill that another mount's truncation overtakes.
 Task<> SimulatedCaller::ReadBlock(const FileHistory& history, const KernelModel::File& file) {
-  const size_t first_index = history.GetCompletedIndex();
-  // The kernel serves sendfile without asking a paused mount, so that may be stale.
+  // The kernel serves sendfile without asking a paused or slow mount, so that may be stale; see docs/mount.md.
   const bool uses_attributes = state_.scenario.faults == MountScenario::Faults::kPausedMounts || random_.Draw(0.7);
+  const size_t first_index =
+      uses_attributes || GetNow() >= state_.slow_mount_end_time ? history.GetCompletedIndex() : 0;
   const uint64_t block = random_.GetBelow(FileHistory::kMaxBlockCount);
   const std::string description =
       Describe(fmt::format("{} of block {} of", uses_attributes ? "read" : "sendfile", block), history.GetPath());

@@ -17,6 +17,7 @@ struct WorkloadState {
   const MountScenario& scenario;
   Random& random;
   TimePoint end_time;
+  TimePoint slow_mount_end_time;  // Until then, an outage or a high latency can make a shard count a mount as slow.
   std::deque<FileHistory> files;
   std::deque<std::vector<NameCall>> name_calls;
   std::map<std::string, TimeHistory> directory_times;

@@ -13,6 +13,8 @@ namespace {
 using enum MountScenario::Faults;
 
 constexpr Duration kSettleTimeout = 2min;
+constexpr Duration kMaxFaultInterval = 3s;
+constexpr Duration kRecoveryTime = 4s;  // A mount counts as slow until it has answered in time for 3.2 s.
 
 class MountSimulation {
  public:
@@ -124,7 +126,7 @@ class MountSimulation {
   }
 
   void InjectFault() {
-    world_.RunFor(random_.GetDuration(100ms, 3s));
+    world_.RunFor(random_.GetDuration(100ms, kMaxFaultInterval));
     if (scenario_.faults == kPausedMounts) {
       Process* process = random_.Draw(0.7) ? &random_.Choose(mounts_).GetProcess() : random_.Choose(meta_nodes_);
       PauseProcesses({process}, random_.GetDuration(0s, random_.ChooseOneOf<Duration>({200ms, 1500ms, 4s})));
@@ -133,7 +135,11 @@ class MountSimulation {
       NetworkConditions& network = world_.GetFabric().GetConditions();
       network.max_latency = random_.ChooseOneOf<Duration>({scenario_.max_latency, 40ms, 120ms});
       network.min_latency = network.max_latency / 2;
-      if (random_.Draw(0.5)) PauseProcesses(meta_nodes_, random_.ChooseOneOf<Duration>({3s, 8s, 8s, 14s, 40s}));
+      if (network.max_latency > 100ms) state_.slow_mount_end_time = world_.GetNow() + kMaxFaultInterval + kRecoveryTime;
+      if (!random_.Draw(0.5)) return;
+      const auto duration = random_.ChooseOneOf<Duration>({3s, 8s, 8s, 14s, 40s});
+      state_.slow_mount_end_time = world_.GetNow() + duration + kMaxFaultInterval + kRecoveryTime;
+      PauseProcesses(meta_nodes_, duration);
     }
   }
 

@@ -231,7 +231,7 @@ TEST(OpenRaceTest, DescriptorShowsTheModeThatWasSetDuringItsOpen) {
   }
 }
 
-// Expected failures, which README.md lists. Both mounts have a file of kInitialSize open for writing.
+// Both mounts have a file of kInitialSize open for writing.
 class SizeRaceTest : public testing::Test {
  protected:
   static constexpr uint64_t kBlockSize = 1024;
@@ -267,8 +267,7 @@ class SizeRaceTest : public testing::Test {
   KernelModel::File other_file_;
 };
 
-// The correct sizes are kInitialSize and kFinalSize.
-TEST_F(SizeRaceTest, StatDuringTwoWritesGivesTheEndOfTheShorterOne) {
+TEST_F(SizeRaceTest, StatDuringTwoWritesGivesASizeThatTheFileHad) {
   constexpr uint64_t kFinalSize = 12 * kBlockSize;
   constexpr uint64_t kShorterEnd = 7 * kBlockSize;
   bool is_read_answered = false;
@@ -287,7 +286,7 @@ TEST_F(SizeRaceTest, StatDuringTwoWritesGivesTheEndOfTheShorterOne) {
   EXPECT_EQ(world_.Run(WriteBlock(other_, other_file_, kFinalSize)), 0);
   EXPECT_EQ(world_.Run(WriteBlock(writer_, written_file_, kShorterEnd)), 0);
   ASSERT_TRUE(world_.RunUntil([&] { return *result == 0; }, kLongDelay));
-  EXPECT_EQ(reader_.status.size, kShorterEnd);
+  EXPECT_THAT(reader_.status.size, AnyOf(kInitialSize, kFinalSize));
 }
 
 class SendfileRaceTest : public SizeRaceTest {
@@ -315,8 +314,7 @@ class SendfileRaceTest : public SizeRaceTest {
   KernelModel::File read_file_;
 };
 
-// The correct result is the block.
-TEST_F(SendfileRaceTest, MissesAWriteDuringAStarvedTruncation) {
+TEST_F(SendfileRaceTest, SeesAWriteDuringAStarvedTruncation) {
   constexpr uint64_t kTruncatedSize = 10 * kBlockSize;
   constexpr uint64_t kWrittenEnd = 9 * kBlockSize;
   bool is_committed = false;
@@ -330,12 +328,14 @@ TEST_F(SendfileRaceTest, MissesAWriteDuringAStarvedTruncation) {
   world_.RunFor(kShortDelay);
   writer_.thread.draw_delay = nullptr;
   EXPECT_EQ(world_.Run(WriteBlock(other_, other_file_, kWrittenEnd)), 0);
-  EXPECT_EQ(SendBlock(kWrittenEnd), "");
+  EXPECT_EQ(SendBlock(kWrittenEnd), std::string(kBlockSize, 'x'));
+  EXPECT_FALSE(result->has_value());
   ASSERT_TRUE(world_.RunUntil([&] { return *result == 0; }, kLongDelay));
   EXPECT_EQ(SendBlock(kWrittenEnd).size(), kBlockSize);
 }
 
-// The correct result is the block. The first writes make the shard classify the mount as slow.
+// An expected failure, which README.md lists: the correct result is the block. The first writes make the shard classify
+// the mount as slow.
 TEST_F(SendfileRaceTest, MissesAWriteOnASlowMount) {
   constexpr Duration kMessageDelay = 300ms;
   world_.GetFabric().SetDelayFunction(
