@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "fuse/kernel/raw_replies.h"
 #include "fuse/request_router.h"
 
 namespace firn {
@@ -75,7 +76,10 @@ Task<> MountServer::FinishStartup() {
 
 void MountServer::ServeRequest(const fuse_buf& buffer) {
   const auto& header = *static_cast<const fuse_in_header*>(buffer.mem);
-  if (!lock_prober_.ServeRequest(header) && !expiry_probe_.ServeRequest(header)) RouteRequest(session_, buffer);
+  if (lock_prober_.ServeRequest(header) || expiry_probe_.ServeRequest(header)) return;
+  if (dispatcher_.handlers && dispatcher_.handlers->capabilities.IsDenied(header))
+    return ReplyToRawRequest(session_, header, EACCES);
+  RouteRequest(session_, buffer);
 }
 
 void MountServer::RecordDisconnection() {

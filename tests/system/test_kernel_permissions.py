@@ -10,6 +10,8 @@ from pathlib import Path
 
 import pytest
 
+from support.caching_mount import start_caching_mount
+from support.cluster import Cluster
 from support.errors import get_errno
 from support.marks import expect_failure, requires_root
 from support.users import OTHER_USER, OWNER
@@ -68,16 +70,67 @@ def test_dot_dot_needs_search_permission(directory):
     assert OTHER_USER.call(get_errno, os.stat, directory / "private/..") == errno.EACCES
 
 
-@expect_failure("the kernel's check of a cached name honors the capability", strict=False, raises=AssertionError)
-def test_capability_of_another_user_does_not_pass_a_private_directory(directory):
+def create_file_below_private_directory(directory: Path) -> Path:
     path = directory / "private/public/file"
-    path.parent.mkdir(parents=True)
+    (path.parent / "empty").mkdir(parents=True)
     path.write_text("secret")
+    path.chmod(0o666)
+    path.parent.chmod(0o777)
     (directory / "private").chmod(0o700)
-    identity = [f"--reuid={OTHER_USER.uid}", f"--regid={OTHER_USER.gid}", "--clear-groups"]
-    capability = ["--inh-caps=+dac_read_search", "--ambient-caps=+dac_read_search"]
-    path.stat()
-    assert subprocess.run(["setpriv", *identity, *capability, "cat", path], capture_output=True).stdout == b""
+    return path
+
+
+def run_with_capability(capability: str, script: str, path: Path) -> subprocess.CompletedProcess[str]:
+    """Runs `script` as OTHER_USER with `path` as $0, just after root has made the kernel cache its names."""
+    identity = f"--reuid={OTHER_USER.uid} --regid={OTHER_USER.gid} --clear-groups"
+    launcher = f"setpriv {identity} --inh-caps=+{capability} --ambient-caps=+{capability}"
+    command = f'ls -l "$0" "$0" "$0" >/dev/null; {launcher} sh -c "$1" "$0"'
+    return subprocess.run(["sh", "-c", command, path, script], capture_output=True, text=True, check=False)
+
+
+@pytest.mark.parametrize("capability", ["dac_read_search", "dac_override"])
+def test_capability_of_another_user_does_not_pass_a_private_directory(directory: Path, capability: str) -> None:
+    path = create_file_below_private_directory(directory)
+    scripts = ["cat $0/file", "cd $0 && cat file", "echo x >>$0/file", "ls $0", "touch $0/new", "touch $0"]
+    for script in [*scripts, "rm $0/file", "rmdir $0/empty", "mv $0/empty $0/moved", "getfattr -d $0"]:
+        result = run_with_capability(capability, script, path.parent)
+        assert (result.returncode != 0, result.stdout) == (True, ""), script
+    assert sorted(os.listdir(path.parent)) == ["empty", "file"]
+    assert path.read_text() == "secret"
+    (directory / "private").chmod(0o711)
+    assert run_with_capability(capability, "cat $0", path).stdout == "secret"
+
+
+@expect_failure("the kernel answers from its cache, and honors the capability", strict=False, raises=AssertionError)
+def test_capability_of_another_user_shows_no_attributes_below_a_private_directory(directory: Path) -> None:
+    path = create_file_below_private_directory(directory)
+    assert run_with_capability("dac_read_search", "stat $0", path.parent).stdout == ""
+
+
+def test_capability_of_another_user_does_not_open_a_cached_file_name(cluster: Cluster) -> None:
+    _, mount_point = start_caching_mount(cluster)
+    create_file_below_private_directory(mount_point)
+    result = run_with_capability("dac_read_search", "cat $0", mount_point / "private/public/file")
+    assert (result.stdout, "Permission denied" in result.stderr) == ("", True)
+
+
+def test_capability_does_not_hinder_a_bind_mount_below_a_private_directory(directory: Path, tmp_path: Path) -> None:
+    path = create_file_below_private_directory(directory)
+    subprocess.run(["mount", "--bind", path.parent, tmp_path], check=True)
+    try:
+        assert run_with_capability("dac_read_search", "cat $0", tmp_path / "file").stdout == "secret"
+    finally:
+        subprocess.run(["umount", tmp_path], check=True)
+
+
+@pytest.mark.parametrize("launcher", [[], ["unshare", "--map-root-user"]], ids=["plain", "user_namespace"])
+def test_working_directory_below_a_private_directory_stays_usable(directory: Path, launcher: list[str]) -> None:
+    """The capabilities of a user namespace do not apply to a directory of root."""
+    path = create_file_below_private_directory(directory)
+    identity = ["setpriv", f"--reuid={OTHER_USER.uid}", f"--regid={OTHER_USER.gid}", "--clear-groups"]
+    if subprocess.run([*identity, *launcher, "true"], check=False).returncode != 0:
+        pytest.skip("needs unprivileged user namespaces")
+    assert subprocess.check_output([*identity, *launcher, "cat", "file"], cwd=path.parent) == b"secret"
 
 
 def test_descriptor_shows_the_acl_of_another_mount_after_its_lease_has_ended(stopped_cluster):

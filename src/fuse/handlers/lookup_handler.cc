@@ -22,6 +22,8 @@ Task<> LookupHandler::Lookup(fuse_req_t handle, EntryKey key) {
   CallRecord& call = request.GetCall();
   co_await request.HoldLookupLocks(LockMode::kLookup);
   if (follower_.IsOwnThread(request)) co_return co_await LookupOwnDirectory(request, std::move(key));
+  if (capabilities_.IsDenied(*fuse_req_ctx(handle), key.first))
+    co_return co_await ReplyError(request, std::move(key), pb::ACCESS_DENIED);
   co_await request.ContinuePathWalk(key.second);
   kernel_cache_.GetDirectoryTimes().RecordLookup(key);
   kernel_cache_.RepeatMissedInvalidation(parent);

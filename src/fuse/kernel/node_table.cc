@@ -88,10 +88,12 @@ Node NodeTable::AddPlaceholder(Fid fid) {
 void NodeTable::RecordStatus(Node node, const LastStatus& status) {
   if (const auto file = special_files_.find(node); file != special_files_.end()) file->second.status = status;
   if (!S_ISDIR(status.status.st_mode)) return;
+  if (node == kRootFid) root_status_ = status;
   if (const auto position = nodes_.find(node); position != nodes_.end()) position->second.status = status;
 }
 
 const NodeTable::LastStatus* NodeTable::FindStatus(Node node) const {
+  if (node == kRootFid && root_status_) return &*root_status_;
   if (const auto file = special_files_.find(node); file != special_files_.end()) return &file->second.status;
   const auto position = nodes_.find(node);
   return position != nodes_.end() && S_ISDIR(position->second.status.status.st_mode) ? &position->second.status

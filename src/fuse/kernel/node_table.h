@@ -121,6 +121,7 @@ class NodeTable {
 
   absl::flat_hash_map<Node, Record> nodes_;  // Directories and aliases.
   absl::flat_hash_map<Fid, SpecialFile> special_files_;
+  std::optional<LastStatus> root_status_;
   absl::btree_map<std::pair<EntryKey, Fid>, Node> nodes_by_key_;
   absl::btree_set<std::pair<Fid, Node>> aliases_;
   uint64_t alias_count_ = 0;
