@@ -25,5 +25,24 @@ It silently tested uncached names in some rounds, because a mount that has answe
 
 **The checker** admitted the target's error for any rename of over 10 ms, a limit that the mount no longer had. It is now 100 ms. 500 seeds with three callers on two or three names on each mount passed.
 
-**Open.** If the source comes from the dentry cache and the thread then gets no CPU for 100 ms, the revocation no longer counts as concurrent. That matters only if the target is another inode. Counting all revocations
-since the thread's previous request would cost each new process a read of `/proc`, and would still miss a lease that ends without a revocation. From reading, a blocked invalidation had the same effect, so its end now counts too.
+## A cached source and a starved thread
+
+If the source came from the dentry cache and the thread then got no CPU for 100 ms, the revocation no longer counted as concurrent, and the kernel gave the error of a later target.
+
+| Option | Outcome |
+| --- | --- |
+| Count all revocations since the thread's previous request | Not built. It misses a lease that ends without a revocation |
+| Count a revocation until its notification has got the directory's lock | Not built. The same, and a dentry that has expired gets no notification |
+| Probe the directory's lock at the end of each grant | Not built. It is exact, but takes a busy directory's lock once a second |
+| Inspect a thread whose lookup succeeds over 100 ms after its last reply | Chosen. If it is renaming, the names that were cached under its source's last component are looked up again |
+
+The checker's exception for slow renames is gone, and `mount_race_test` runs each history with a delay of 5 s too.
+
+**Cost.** One read of `/proc/TID/syscall` if a thread's first request after a pause of 100 ms is a lookup that finds its name. A busy thread pays nothing.
+If the thread has yet to sleep, that read was repeated after 1 ms. The delay now starts at 30 us.
+
+## The second lookup of a refused target
+
+One of 1,200 seeds, without any fault, gave `ESTALE` for `RENAME_NOREPLACE`. The retry's lookup of the target ended the record, because the kernel was going to give `EEXIST`. But the result
+was another node than the dentry's, so the kernel looked the name up again, found it absent, and sent a `RENAME` that counted as a first attempt.
+The record now resumes if the next request is a lookup of that name and the thread's paths are the same. Never ending it would bring back the last two rows of the first table.

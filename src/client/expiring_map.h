@@ -50,6 +50,13 @@ class ExpiringMap {
     for (const Entry& entry : entries_) visit(entry.value);
   }
 
+  template <typename Visitor>
+  void VisitUnexpiredEntries(Visitor visit) const {
+    for (const Entry& entry : entries_) {
+      if (entry.expiry >= GetNow()) visit(entry.key, entry.value);
+    }
+  }
+
   void EvictExpired(size_t max_count) { EvictExpiredAt(GetNow(), max_count); }
 
   void Clear() {

@@ -103,7 +103,16 @@ class CallRecord : public std::enable_shared_from_this<CallRecord> {
   bool IsRetryOfSource(const EntryKey& key) const { return retried_change_ && retried_change_->source == key; }
   // Sets Change::non_empty_target of the retry that has looked up `key`, if there is one.
   void RecordNonEmptyTarget(const EntryKey& key, Fid fid);
-  // For a retry that the kernel ends without a request, or that has ended that way.
+  // For a lookup of the target that makes the kernel refuse the retried rename. If its result differs from the dentry,
+  // the kernel first looks up that name again.
+  void RecordRefusedRetry() { refused_retry_ = {*std::exchange(retried_change_, std::nullopt), request_count_}; }
+  // That rename, if the current request is the next one and a lookup of its target `key`.
+  const Change* FindRefusedRetry(const EntryKey& key) const {
+    const bool is_repeat = refused_retry_ && refused_retry_->second + 1 == request_count_;
+    return is_repeat && refused_retry_->first.removed == key ? &refused_retry_->first : nullptr;
+  }
+  void ResumeRefusedRetry() { retried_change_ = refused_retry_->first; }
+  // For a retry that has ended without a request.
   void DiscardRetry() { retried_change_.reset(); }
   // Does that unless the retry is a rename with the last components of the thread's current one.
   void DiscardRetryOfOtherNames(std::string_view source, std::string_view target);
@@ -174,6 +183,7 @@ class CallRecord : public std::enable_shared_from_this<CallRecord> {
   LookupResult last_lookup_;
   LookupResult lookup_of_previous_name_;
   std::optional<Change> retried_change_;
+  std::optional<std::pair<Change, uint64_t>> refused_retry_;  // With the count of its last request.
   TimePoint inode_retry_end_;
   TimePoint inode_retry_deadline_;
   bool is_first_request_expected_ = false;

@@ -117,6 +117,9 @@ class KernelCache final : public CacheObserver {
   // The last name under which the kernel could cache `fid`, if a running call can have used it. Valid until the next
   // grant.
   const EntryKey* FindGrantedName(Fid fid) { return granted_names_.Find(fid); }
+  void VisitGrantedNames(FunctionRef<void(Fid, const EntryKey&)> visit) const {
+    granted_names_.VisitUnexpiredEntries(visit);
+  }
   void EraseGrantedName(Fid fid) { granted_names_.Erase(fid); }
   // This mount has renamed `source`, with its directory locked, so no running call has taken that name from the cache.
   void RecordRename(const EntryKey& source, Fid fid);

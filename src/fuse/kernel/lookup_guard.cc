@@ -9,7 +9,7 @@
 namespace firn {
 namespace {
 
-constexpr Duration kEmptinessCheckTimeout = 1s;
+constexpr Duration kCheckTimeout = 1s;
 
 // If the caller may not be renaming, the placeholder must not be usable. The kernel opens other types by itself.
 bool CanRefuseOpen(const pb::Attributes& attributes) {
@@ -21,6 +21,9 @@ bool IsConcurrent(const KernelCache::RevokedEntry& entry, const CallRecord& call
   return call.GetRequestTime() < entry.time + kLeaseMargin;
 }
 
+// The thread may have taken a name from the kernel's cache, and then have got no CPU until that name's lease ended.
+bool MayHaveStalled(const CallRecord& call) { return GetNow() - call.reply_time > kLeaseMargin; }
+
 // A retry uses no cached dentry.
 bool IsRetriedLookup(const CallRecord& call, const EntryKey& key) {
   return call.IsRetryOfSource(key) || (call.IsRetryOfRemoval(key) && call.HasLookups());
@@ -29,14 +32,25 @@ bool IsRetriedLookup(const CallRecord& call, const EntryKey& key) {
 }  // namespace
 
 bool LookupGuard::NeedsCheck(CallRecord& call, const EntryKey& key, const pb::Attributes* attributes) {
-  if (call.stale_lookup || call.HasUnidentifiedRetry(key) || loops_.NeedsCheck(key)) return true;
-  return attributes != nullptr && (call.IsRetryOfRemoval(key) || MayHaveLostSource(call, key, attributes->fid()) ||
-                                   FindLostCachedName(call, key, attributes->fid()) || HasConcurrentRevocation(call));
+  if (call.stale_lookup || call.HasUnidentifiedRetry(key) || call.FindRefusedRetry(key) != nullptr ||
+      loops_.NeedsCheck(key))
+    return true;
+  return attributes != nullptr &&
+         (call.IsRetryOfRemoval(key) || MayHaveLostSource(call, key, attributes->fid()) ||
+          FindLostCachedName(call, key, attributes->fid()) || HasConcurrentRevocation(call) || MayHaveStalled(call));
 }
 
 Task<LookupGuard::Reply> LookupGuard::ChooseReply(CallRecord& call, EntryKey key, const pb::Attributes* attributes) {
   // After ESTALE from a revalidation, the kernel looks up the name again instead of retrying the call.
   if (std::exchange(call.stale_lookup, {}) == key) co_return Reply::kStale;
+  if (const CallRecord::Change* retry = call.FindRefusedRetry(key)) {
+    const EntryKey source = *retry->source;
+    const std::optional<RenamedNames> names = co_await ReadRenamedNames(call.GetThread());
+    if (names && !names->is_in_path_walk && names->source.MayBe(source) && !names->source.MayBe(key) &&
+        names->target.MayBe(key)) {
+      call.ResumeRefusedRetry();
+    }
+  }
   if (call.HasUnidentifiedRetry(key)) {
     const std::optional<RenamedNames> names = co_await ReadRenamedNames(call.GetThread());
     if (attributes == nullptr || !names || !names->is_in_path_walk) call.IdentifyRetriedName(key);
@@ -63,7 +77,7 @@ Task<LookupGuard::Reply> LookupGuard::ChooseReply(CallRecord& call, EntryKey key
     // The retry ends here, and the thread's next rename may swap these names.
     if (reply == Reply::kResult && action == RenameLoopGuard::Action::kNone && source.fid != 0 &&
         call.IsRetryOfRemoval(key) && call.IsRetryOfSource(source.key)) {
-      call.DiscardRetry();
+      call.RecordRefusedRetry();
       call.ExcludeSource(source.fid);
       co_return reply;
     }
@@ -99,7 +113,8 @@ bool LookupGuard::HasConcurrentRevocation(const CallRecord& call) const {
 
 Task<> LookupGuard::RecordCachedSource(CallRecord& call, const EntryKey& key, Fid fid) {
   std::optional<EntryKey> source = FindLostCachedName(call, key, fid);
-  if (!source && !HasConcurrentRevocation(call)) co_return;
+  const bool may_have_stalled = MayHaveStalled(call);
+  if (!source && !HasConcurrentRevocation(call) && !may_have_stalled) co_return;
   const std::optional<RenamedNames> names = co_await ReadRenamedNames(call.GetThread());
   if (!names || !names->target.MayBe(key)) co_return;
   call.DiscardRetryOfOtherNames(names->source.name, names->target.name);
@@ -109,13 +124,33 @@ Task<> LookupGuard::RecordCachedSource(CallRecord& call, const EntryKey& key, Fi
     const bool is_ambiguous = call.GetLookupBefore(key).key == *source;
     co_return call.RecordLookup({.key = *source, .fid = is_ambiguous ? 0 : fid, .may_be_source = is_ambiguous});
   }
+  const CallRecord::LookupResult& previous = call.GetLookupBefore(key);
+  if (names->source.MayBe(previous.key) && IsCurrentName(previous.key, previous.fid)) co_return;
   for (const KernelCache::RevokedEntry& entry : std::views::reverse(kernel_cache_.GetRevokedEntries())) {
     if (!IsConcurrent(entry, call)) break;
     if (entry.key == key || !names->source.MayBe(entry.key) || IsCurrentName(entry.key, entry.fid)) continue;
-    const CallRecord::LookupResult& previous = call.GetLookupBefore(key);
-    if (names->source.MayBe(previous.key) && IsCurrentName(previous.key, previous.fid)) break;
     co_return call.RecordLookup({.key = entry.key, .may_be_source = true});
   }
+  if (!may_have_stalled) co_return;
+  if (std::optional<EntryKey> changed = co_await FindChangedGrantedName(names->source, key))
+    call.RecordLookup({.key = std::move(*changed), .may_be_source = true});
+}
+
+Task<std::optional<EntryKey>> LookupGuard::FindChangedGrantedName(const RenamedName& name, const EntryKey& target) {
+  std::vector<std::pair<EntryKey, Fid>> grants;
+  kernel_cache_.VisitGrantedNames([&](Fid fid, const EntryKey& key) {
+    if (name.MayBe(key) && key != target) grants.emplace_back(key, fid);
+  });
+  const TimePoint deadline = GetNow() + kCheckTimeout;
+  for (const auto& [key, fid] : std::views::reverse(grants)) {
+    if (!nodes_.IsKnown(key.first)) continue;
+    Caller superuser;
+    superuser.timeout = std::max(deadline - GetNow(), Duration::zero());
+    const Result<InodeInfo> inode =
+        co_await client_.LookupForTraversal(superuser, nodes_.GetFid(key.first), key.second);
+    if (!inode.ok() || inode->attributes.fid() != fid) co_return key;
+  }
+  co_return std::nullopt;
 }
 
 bool LookupGuard::IsCurrentName(const EntryKey& key, Fid fid) {
@@ -164,7 +199,7 @@ Task<bool> LookupGuard::NeedsDirectoryPlaceholder(CallRecord& call, const EntryK
 }
 
 Task<bool> LookupGuard::CheckTargetHasEntries(CallRecord& call, const EntryKey& key, Fid fid) {
-  const Result<bool> has_entries = co_await HasEntries(fid, kEmptinessCheckTimeout);
+  const Result<bool> has_entries = co_await HasEntries(fid, kCheckTimeout);
   if (!has_entries.ok() || !*has_entries) co_return false;
   call.RecordNonEmptyTarget(key, fid);
   co_return true;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "fuse/kernel/rename_loop_guard.h"
+#include "fuse/kernel/renamed_names.h"
 
 namespace firn {
 
@@ -23,8 +24,8 @@ class LookupGuard {
   LookupGuard(Client& client, const NodeTable& nodes, KernelCache& kernel_cache)
       : client_(client), nodes_(nodes), kernel_cache_(kernel_cache), loops_(client, nodes, kernel_cache) {}
 
-  // Follows each lookup of `key`. `attributes` is null if the name is absent. True only in a retry or after another
-  // call has changed a name, and when the leases above `key` need a renewal.
+  // Follows each lookup of `key`. `attributes` is null if the name is absent. True only in a retry, after another
+  // call has changed a name, after a pause of the thread, and when the leases above `key` need a renewal.
   bool NeedsCheck(CallRecord& call, const EntryKey& key, const pb::Attributes* attributes);
   // Can inspect the caller. Never kPlaceholder for an absent name.
   Task<Reply> ChooseReply(CallRecord& call, EntryKey key, const pb::Attributes* attributes);
@@ -39,7 +40,9 @@ class LookupGuard {
   std::optional<EntryKey> FindLostCachedName(const CallRecord& call, const EntryKey& key, Fid fid);
   // Whether any cached name has been revoked since just before the thread's request arrived.
   bool HasConcurrentRevocation(const CallRecord& call) const;
-  // Records either kind of name as the thread's previous lookup, if the thread is renaming it to `key`.
+  // A name other than `target` that the kernel has cached, that may be `name`, and that may have lost its inode since.
+  Task<std::optional<EntryKey>> FindChangedGrantedName(const RenamedName& name, const EntryKey& target);
+  // Records any of these names as the thread's previous lookup, if the thread is renaming it to `key`.
   Task<> RecordCachedSource(CallRecord& call, const EntryKey& key, Fid fid);
   bool IsCurrentName(const EntryKey& key, Fid fid);
   // For a rename that the kernel would refuse, and that may have lost its source. kResult if `key` is not its target.

@@ -44,14 +44,6 @@ int ApplyCall(const NameCall& call, Names& names) {
   return 0;
 }
 
-// The kernel fails a rename by itself, from two lookups. If it has taken the source from its cache, LookupGuard makes
-// them atomic only if they follow each other within 100 ms. A slower rename that has lost its source can have the error
-// of its target instead of ENOENT.
-bool MayHaveSeenLaterTarget(const NameCall& call) {
-  return call.kind >= kRename && call.end_time - call.start_time > 100ms &&
-         (call.error_number == EEXIST || call.error_number == EISDIR || call.error_number == ENOTDIR);
-}
-
 class Search {
  public:
   explicit Search(const std::deque<std::vector<NameCall>>& calls) : calls_(calls) {}
@@ -95,8 +87,7 @@ class Search {
       State skipped = state;
       ++skipped.first[thread];
       State applied = skipped;
-      int error_number = ApplyCall(*call, applied.second);
-      if (error_number == ENOENT && MayHaveSeenLaterTarget(*call)) error_number = call->error_number;
+      const int error_number = ApplyCall(*call, applied.second);
       // No other order is better for a call without an effect.
       if (call->error_number == EAGAIN || (error_number == call->error_number && applied == skipped))
         return Visit(std::move(skipped));

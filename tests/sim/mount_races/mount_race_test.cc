@@ -17,7 +17,6 @@ namespace {
 using testing::AllOf;
 using testing::AnyOf;
 using testing::Combine;
-using testing::Contains;
 using testing::Each;
 using testing::Gt;
 using testing::SizeIs;
@@ -190,18 +189,12 @@ TEST_P(RenameRaceTest, OneOfTwoEqualRenamesSucceeds) {
 }
 
 TEST_P(RenameRaceTest, NoReplaceReportsNoTargetThatAppearedAfterTheSourceHadGone) {
-  EXPECT_THAT(RaceWithEqualRename(RENAME_NOREPLACE, kShortDelay), HasOneWinnerEach());
-  EXPECT_THAT(RaceWithLaterTarget(kShortDelay), HasOneWinnerEach());
+  for (const Duration delay : {kShortDelay, kLongDelay}) {
+    EXPECT_THAT(RaceWithEqualRename(RENAME_NOREPLACE, delay), HasOneWinnerEach());
+    EXPECT_THAT(RaceWithLaterTarget(delay), HasOneWinnerEach());
+  }
 }
 
-class StarvedRenameTest : public RenameRaceTest {};
-
-// An expected failure, which README.md lists.
-TEST_P(StarvedRenameTest, NoReplaceWithACachedSourceGivesEEXIST) {
-  EXPECT_THAT(RaceWithLaterTarget(kLongDelay), Contains(Errors(EEXIST, 0)));
-}
-
-INSTANTIATE_TEST_SUITE_P(All, StarvedRenameTest, Values(std::tuple(true, "a/y", History::kCached)));
 INSTANTIATE_TEST_SUITE_P(All, RenameRaceTest,
                          Combine(testing::Bool(), Values("a/y", "b/x"),
                                  Values(History::kNone, History::kCached, History::kAbsentAndCached, History::kReplaced,
