@@ -124,7 +124,7 @@ MOUNT_BUGS = {
         "if (std::exchange(files_.GetOpenFile(fid).has_new_pages, false))",
         "if (false)",
     ),
-    "refilled_pages_stay": ("fuse/kernel/write_tracker.cc", "|| begin >= end ||", "|| true ||"),
+    "refilled_pages_stay": ("fuse/kernel/write_tracker.cc", "if (begin >= end) co_return;", "co_return;"),
     "attributes_not_invalidated": (
         "fuse/kernel/kernel_cache.cc",
         "invalidations.Spawn(InvalidateAttributes(lease.fid(), /*includes_ended_grant=*/kernel_call_id == 0));",

@@ -53,7 +53,7 @@ Task<> ReadHandlers::FillPages(Request& request, FileHandle file, uint64_t offse
   const Status restore_error = faults_.GetRestoreError(thread, file);
   if (!restore_error.ok()) co_return request.ReplyToDataRequest(restore_error);
   request.HoldPageLocks();
-  page_cache_.files.BeginFill(fid, files_.at(file).cache, fill);
+  page_cache_.files.BeginFill(fid, files_.at(file).cache, fill, thread);
 
   std::optional<TimePoint> wait_start_time;
   bool may_restart = config_.restore_on_fault;

@@ -161,7 +161,7 @@ Task<Status> WriteHandlers::WriteData(const Request& request, const fuse_file_in
   if (!is_uncached && (write.has_other_writer || client_.MayHaveOtherWriter(fid))) {
     co_await page_cache_.writes.DropWrittenPages(fid, offset, write.length, request.GetCall().reply_time);
   } else if (!is_uncached) {
-    co_await page_cache_.writes.DropRefilledPages(fid, offset, write.length, request.GetCall().reply_time);
+    co_await page_cache_.writes.DropRefilledPages(fid, write, request.GetCall().reply_time);
   }
   // The write has succeeded, so a failure is for the next call to return.
   if (kind == WriteKind::kContinuation)

@@ -55,6 +55,14 @@ struct PageFill {
   bool operator==(const PageFill&) const = default;
 };
 
+// One fill of [begin, end) by `thread`, or with thread 0 several fills within it.
+struct PastFill {
+  uint64_t begin = 0;
+  uint64_t end = 0;
+  pid_t thread = 0;
+  TimePoint receive_time;
+};
+
 // A reply that `thread` may still be processing, and that must not meet a larger size. Most can lower the size.
 struct ResizingReply {
   pid_t thread;
@@ -98,11 +106,9 @@ struct CachedFile {
   bool has_read_only_resize = false;  // The kernel may have discarded the last reply that has set max_size.
   uint64_t update_size = 0;           // To which the running update raises the size.
   std::vector<PageFill> running_fills;
-  TimePoint fill_time;  // When the latest fill arrived.
-  // Since the last cached write: the bounds of all fills, and whether the mount may have had pages dropped.
-  uint64_t filled_begin = UINT64_MAX;
-  uint64_t filled_end = 0;
-  bool has_dropped_pages = false;
+  TimePoint fill_time;                          // When the latest fill arrived.
+  std::vector<PastFill> past_fills;             // Since the last cached write. The last entry can stand for many.
+  std::optional<uint64_t> dropped_page_offset;  // Of a page that DropRefilledPages has dropped after that write.
   std::vector<PageFill> running_writebacks;
   std::optional<Future<int>> content_drop;  // Of all pages, by the latest InvalidateContent that had any.
   std::vector<RangeDrop> range_drops;       // Of the pages that other mounts have changed.

@@ -5,6 +5,7 @@ namespace {
 
 // Until a thread without CPU time has processed its reply.
 constexpr Duration kMaxReplyDelay = 10min;
+constexpr size_t kMaxPastFillCount = 32;
 
 }  // namespace
 
@@ -74,6 +75,8 @@ void CachedFileTable::RecordClose(Fid fid, const CachedHandle& handle) {
   const auto inode = kernel_inodes_.find(fid);
   if (inode != kernel_inodes_.end()) inode->second.max_size = file.GetSizeBound();
   file.unconfirmed_size = 0;
+  file.past_fills = {};
+  file.dropped_page_offset.reset();
   file.pending_size.reset();
   file.has_direct_writer = file.was_written = file.has_failed_write = false;
   if (file.has_pages || file.IsUpdating()) closed_files_.Update(fid) = std::move(file);
@@ -86,14 +89,21 @@ void CachedFileTable::RecordInodeLock(Fid fid) {
   }
 }
 
-void CachedFileTable::BeginFill(Fid fid, const CachedHandle& handle, const PageFill& fill) {
+void CachedFileTable::BeginFill(Fid fid, const CachedHandle& handle, const PageFill& fill, pid_t thread) {
   CachedFile& file = open_files_.at(fid);
   file.ConfirmOpen(handle.open_version);
   file.has_pages = file.has_new_pages = true;
   file.running_fills.push_back(fill);
   file.fill_time = fill.receive_time;
-  file.filled_begin = std::min(file.filled_begin, fill.offset);
-  file.filled_end = std::max(file.filled_end, fill.offset + fill.length);
+  const uint64_t end = fill.offset + fill.length;
+  if (file.past_fills.size() >= kMaxPastFillCount) {
+    PastFill& last = file.past_fills.back();
+    last = {std::min(last.begin, fill.offset), std::max(last.end, end), /*thread=*/0, fill.receive_time};
+  } else if (file.writer_count > 0) {
+    file.past_fills.push_back({fill.offset, end, thread, fill.receive_time});
+  } else {
+    file.dropped_page_offset.reset();
+  }
 }
 
 // A failed read-ahead leaves empty pages, which read(2) fills even beyond the size. Meanwhile it holds the page with

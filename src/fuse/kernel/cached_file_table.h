@@ -36,7 +36,7 @@ class CachedFileTable {
   // For a request whose caller holds the inode's lock.
   void RecordInodeLock(Fid fid);
   // These enclose a read into the page cache.
-  void BeginFill(Fid fid, const CachedHandle& handle, const PageFill& fill);
+  void BeginFill(Fid fid, const CachedHandle& handle, const PageFill& fill, pid_t thread);
   void FinishFill(Fid fid, const PageFill& fill, pid_t thread);
   // Has all pages of an open file dropped before the next reply with its attributes.
   void MarkPagesStale(Fid fid);

@@ -45,8 +45,6 @@ void WriteTracker::BeginWrite(Fid fid, const PageWrite& write) {
   if (file.resizing_thread == write.thread) file.ConfirmThread(write.thread);
   files_.RecordInodeLock(fid);
   files_.ConfirmAppliedSize(fid);
-  file.has_dropped_pages |= !file.was_written || file.is_marked_stale || files_.IsDroppingPages(fid) ||
-                            file.pending_version != CachedFile::kUnknownVersion;
   file.cached_version = file.pending_version = CachedFile::kUnknownVersion;
   file.has_pages |= !write.is_direct && file.HasReader();
   file.has_new_pages |= file.has_pages && !write.has_other_writer;
@@ -91,14 +89,27 @@ Task<> WriteTracker::DropWrittenPages(Fid fid, uint64_t offset, uint64_t length,
     std::ignore = co_await writebacks_.DropPages(fid, GetNow() + kPartialPageTimeout, offset, length);
 }
 
-// This drop does not set has_dropped_pages. The refill that it causes would otherwise make each later write drop again.
-Task<> WriteTracker::DropRefilledPages(Fid fid, uint64_t offset, uint64_t length, TimePoint call_start_time) {
+// The kernel can reclaim a page at any time, so any fill by another thread may have followed the copy. But a write to a
+// part of an absent page keeps that page locked. So the one fill that a drop causes does not cause the next drop.
+Task<> WriteTracker::DropRefilledPages(Fid fid, PageWrite write, TimePoint call_start_time) {
   CachedFile& file = files_.GetOpenFile(fid);
-  const uint64_t begin = std::max(offset, std::exchange(file.filled_begin, UINT64_MAX));
-  const uint64_t end = std::min(offset + length, std::exchange(file.filled_end, 0));
-  if (!std::exchange(file.has_dropped_pages, false) || begin >= end || file.fill_time < call_start_time) co_return;
+  const uint64_t write_end = write.offset + write.length;
+  const uint64_t page_offset = write.offset / GetPageSize() * GetPageSize();
+  bool may_be_absent = std::exchange(file.dropped_page_offset, std::nullopt) == page_offset &&
+                       write.length < GetPageSize() && write_end <= page_offset + GetPageSize();
+  uint64_t begin = write_end;
+  uint64_t end = 0;
+  for (const PastFill& fill : std::exchange(file.past_fills, {})) {
+    if (fill.end <= write.offset || write_end <= fill.begin) continue;
+    const bool is_first_fill = std::exchange(may_be_absent, false) && fill.thread != 0;
+    if (is_first_fill || fill.thread == write.thread || fill.receive_time < call_start_time) continue;
+    begin = std::clamp(fill.begin, write.offset, begin);
+    end = std::clamp(fill.end, end, write_end);
+  }
+  if (begin >= end) co_return;
   const Duration timeout = end % GetPageSize() == 0 ? kInvalidationTimeout : kPartialPageTimeout;
-  co_await notifier_.InvalidatePages(fid, begin, GetNow() + timeout, end - begin);
+  if (co_await notifier_.InvalidatePages(fid, begin, GetNow() + timeout, end - begin) == 0)
+    files_.GetOpenFile(fid).dropped_page_offset = (end - 1) / GetPageSize() * GetPageSize();
 }
 
 void WriteTracker::RecordFailedWrite(Fid fid) {

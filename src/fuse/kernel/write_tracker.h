@@ -28,7 +28,7 @@ class WriteTracker {
   // kernel has copied the data after `call_start_time`.
   Task<> DropWrittenPages(Fid fid, uint64_t offset, uint64_t length, TimePoint call_start_time);
   // The same for a file without another writer, whose pages stay unless one may have been refilled during the call.
-  Task<> DropRefilledPages(Fid fid, uint64_t offset, uint64_t length, TimePoint call_start_time);
+  Task<> DropRefilledPages(Fid fid, PageWrite write, TimePoint call_start_time);
   void RecordFailedWrite(Fid fid);
 
  private:

@@ -25,7 +25,6 @@ Task<Status> WritebackTracker::WriteBackAllPages(Fid fid) {
 Task<Status> WritebackTracker::DropPages(Fid fid, TimePoint deadline, uint64_t offset, uint64_t length) {
   if (!files_.HasPages(fid)) co_return Status();
   const int error_number = co_await notifier_.InvalidatePages(fid, offset, deadline, length);
-  if (CachedFile* file = files_.FindFile(fid)) file->has_dropped_pages = true;
   co_return error_number == ETIMEDOUT ? Status(pb::TIMED_OUT, kWriteBackFailure) : Status();
 }
 

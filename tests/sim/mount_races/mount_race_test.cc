@@ -224,6 +224,60 @@ TEST(OpenRaceTest, DescriptorShowsTheModeThatWasSetDuringItsOpen) {
   }
 }
 
+// One mount has a file of one page open, and has written to it before.
+class RefillRaceTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_EQ(writer_.Create(path_, S_IFREG), 0);
+    ASSERT_EQ(world_.Run(writer_.model.Open(writer_.thread, path_, O_RDWR, file_)), 0);
+    for (int index = 0; index < 2; ++index) ASSERT_EQ(world_.Run(StartWrite(std::string(kPageSize, '.'))), 0);
+  }
+  void TearDown() override { world_.Run(writer_.model.Close(writer_.thread, file_)); }
+
+  Task<int> StartWrite(std::string data) { return writer_.model.Write(writer_.thread, file_, 0, std::move(data)); }
+  Task<int> StartRead() { return reader_.model.Read(reader_.thread, file_, 0, 1, /*uses_attributes=*/true, data_); }
+  void ReclaimPages() {
+    std::erase_if(file_.dentry->inode->pages, [](const auto& entry) { return entry.second->lock.IsFree(); });
+  }
+
+  World& world_ = Cluster::Get().world;
+  SimulatedMount& mount_ = Cluster::Get().GetMount(/*cache_file_names=*/false);
+  Thread reader_{mount_};
+  Thread writer_{mount_};
+  const std::string path_ = std::to_string(++Cluster::Get().name_count);
+  KernelModel::File file_;
+  std::string data_;
+};
+
+TEST_F(RefillRaceTest, ReadSeesAWriteWhosePageWasReclaimedAndRefilled) {
+  char byte = 'a';
+  for (const size_t length : {size_t{1}, size_t{kPageSize}}) {
+    for (int step = 0, step_count = 1; step < step_count; ++step, ++byte) {
+      step_count = 0;
+      writer_.thread.draw_delay = [&] { return step_count++ == step ? kShortDelay : 0s; };
+      const auto write = world_.Start(StartWrite(std::string(length, byte)));
+      ASSERT_TRUE(world_.RunUntil([&] { return step_count > step || write->has_value(); }));
+      ReclaimPages();
+      ASSERT_EQ(world_.Run(StartRead()), 0);
+      ASSERT_TRUE(world_.RunUntil([&] { return *write == 0; }, kLongDelay));
+      writer_.thread.draw_delay = nullptr;
+      ASSERT_EQ(world_.Run(StartRead()), 0);
+      EXPECT_EQ(data_, std::string(1, byte)) << "at step " << step << " of a write of " << length << " bytes";
+    }
+  }
+}
+
+TEST_F(RefillRaceTest, PageStaysCachedWhileWritesAlternateWithReads) {
+  ReclaimPages();
+  int drop_count = 0;
+  for (int index = 0; index < 10; ++index) {
+    ASSERT_EQ(world_.Run(StartRead()), 0);
+    ASSERT_EQ(world_.Run(StartWrite("x")), 0);
+    drop_count += file_.dentry->inode->pages.empty() ? 1 : 0;
+  }
+  EXPECT_LE(drop_count, 1);
+}
+
 // Both mounts have a file of kInitialSize open for writing.
 class SizeRaceTest : public testing::Test {
  protected:
