@@ -30,6 +30,8 @@ constexpr int kFiltersAfterRead = 3;
 
 constexpr Duration kMaxFailFastGap = 100ms;
 constexpr Duration kMaxFailFastDuration = 2s;
+// A request with a short timeout can open the window too, and a starved host can miss one poll of a healthy shard.
+constexpr Duration kMinFailFastSilence = kRequestTimeout * 4 / 5;
 
 bool IsProbeOrAnnouncement(const pb::Revocation& revocation) {
   return (revocation.lease().bits() & ~pb::LEASE_NAMES) == 0;
@@ -101,7 +103,8 @@ Task<Status> Session::BeginAttempt(pb::SessionHeader& header, bool is_mutation, 
   if (!context_.router.HasShard(shard_)) FIRN_CO_RETURN_IF_ERROR(co_await context_.router.FindShard(shard_, deadline));
   if (!is_running_) context_.session_demanded.NotifyAll();
   Start();
-  if (!is_reachable_ && deadline != kNoDeadline && context_.fail_fast_window.ExtendIfOpen()) {
+  if (silence_start_time_ <= GetNow() - kMinFailFastSilence && deadline != kNoDeadline &&
+      context_.fail_fast_window.ExtendIfOpen()) {
     co_return Status(pb::UNAVAILABLE, fmt::format("shard {} is out of reach", shard_));
   }
   // In an expired session, an attempt that gets no response would leave the outcome of a mutation unknown.
@@ -279,11 +282,11 @@ Task<> Session::Open() {
       co_await context_.router.Call(shard_, methods::kOpenSession, request,
                                     GetNow() + kPollTimeout + context_.router.GetExtraTimeout(), kPollAttemptTimeout);
   if (!response.ok()) {
-    is_reachable_ = false;
+    silence_start_time_ = std::min(silence_start_time_, send_time);
     co_await Sleep(kForegroundRetryDelay);
     co_return;
   }
-  is_reachable_ = true;
+  silence_start_time_ = kNoDeadline;
   leader_clock_.AddSample(response->leader_time());
   // The shard thus measures the round trip before the first upload can fill the link.
   unechoed_time_ = response->leader_time();
@@ -387,11 +390,11 @@ Task<> Session::Poll(pb::PollRequest request) {
     if (response.code() == pb::SESSION_EXPIRED) {
       MarkExpired(request.session().session_id());
     } else if (!response.ok() || response->term() < term_) {  // A deposed leader may still answer.
-      is_reachable_ = false;
+      silence_start_time_ = std::min(silence_start_time_, send_time);
       poll_duration_ = kLongPollDuration;  // Keeps the search for a leader fast.
       co_await Sleep(kForegroundRetryDelay);
     } else {
-      is_reachable_ = true;
+      silence_start_time_ = kNoDeadline;
       // Only an event or a later poll ends a poll before `duration`.
       if (GetNow() - send_time > duration + kPollMargin / 2) {
         if (GetNow() - send_time < timeout) late_poll_count_ = std::min(late_poll_count_ + 1, kMinLatePollCount);

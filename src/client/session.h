@@ -183,7 +183,8 @@ class Session {
   bool is_running_ = false;
   bool has_expired_ = false;
   uint64_t open_request_id_ = 0;  // Kept until an OpenSession request has been answered.
-  bool is_reachable_ = true;      // False from a failed poll until the next response.
+  // When the first failed poll since the last response was sent.
+  TimePoint silence_start_time_ = kNoDeadline;
   int poll_count_ = 0;
   Duration poll_duration_ = kLongPollDuration;
   TimePoint short_polls_end_time_;
@@ -232,7 +233,7 @@ Task<Result<Response>> Session::Call(Method<Request, Response> method, Request& 
     if (error.ok()) {
       Result<Response> response = co_await context_.router.Call(
           shard_, method, request, deadline, ShardRouter::kDefaultAttemptTimeout, record_attempt, accept_response);
-      is_reachable_ |= response.ok();
+      if (response.ok()) silence_start_time_ = kNoDeadline;
       if (response.ok()) co_return response;
       error = response.status();
     }

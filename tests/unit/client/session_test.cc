@@ -252,5 +252,19 @@ TEST_F(SessionTest, CallsBehindOneThatTimedOutFailAtOnce) {
   EXPECT_LT(GetNow() - start_time, kRequestTimeout + 1s);
 }
 
+TEST_F(SessionTest, CallBehindOneWithAShortTimeoutOutlastsAShortOutage) {
+  CreateFile(first_, "file");
+  for (sim::Process* node : meta_nodes_) node->Pause();
+  world_.RunFor(3s);
+  Caller short_timeout_caller;
+  short_timeout_caller.timeout = 2s;
+  EXPECT_EQ(Run(first_, first_->Lookup(short_timeout_caller, kRootFid, "file")).code(), pb::UNAVAILABLE);
+  const auto result = world_.Start(*first_.process, first_->Lookup(root_, kRootFid, "file"));
+  world_.RunFor(1s);
+  for (sim::Process* node : meta_nodes_) node->Resume();
+  ASSERT_TRUE(world_.RunUntil([&] { return result->has_value(); }));
+  EXPECT_OK(**result);
+}
+
 }  // namespace
 }  // namespace firn
