@@ -29,3 +29,17 @@ broke `getcwd` with a `chmod`, beside a thread that waited in another FUSE mount
 **Cost.** One read of `/proc` for a thread that is silent after a cached name, and up to 20 signals a second. Not measured.
 
 **Tests.** `test_stale_dentries.py`, `test_reply_of_a_stalled_mount_does_not_outlive_a_later_change` and `reply_timeouts_test.cc`.
+
+## A locked directory
+
+Unhashing needs the directory's lock. While another call held it for over 1 s, the shard stopped waiting, the starved thread started the timeout, and the old name resolved.
+
+| Option | Outcome |
+| --- | --- |
+| `FUSE_NOTIFY_INC_EPOCH`, which needs no lock | Not built. It exists from Linux 6.16, and makes every dentry invalid: the next walk detaches the mounts below it, and open files show as deleted |
+| Fail the `GETATTR` of the stale name's inode | Not built. `fstat` of a moved working directory sends the same request |
+| Invalidate the directory's attributes, which needs no lock, and hold the `GETATTR` of each permission check | Chosen. The kernel checks the search permission before it uses any dentry |
+
+The checks wait until the dentry is unhashed, or until its timeout has passed since the thread ran. That thread needs no lock to process its reply, so a holder's own check forms no cycle.
+
+**Cost.** In that state, paths through the directory's other cached names wait too, and give `EAGAIN` if the thread gets no CPU for 10 s.

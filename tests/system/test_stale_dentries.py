@@ -16,7 +16,7 @@ import pytest
 
 from support.errors import get_errno
 from support.evaluator import start_evaluator
-from support.marks import KERNEL_VERSION, expect_failure, requires_root
+from support.marks import KERNEL_VERSION, requires_root
 from support.metrics import find_free_address, scrape_metrics
 from support.rename import rename_noreplace
 from support.waiting import map_in_parallel, start_blocking_call, start_call, wait_until
@@ -67,7 +67,6 @@ def test_caller_that_is_starved_beyond_the_lease_leaves_no_stale_name(cluster):
 
 @requires_root
 @pytest.mark.cluster_options(mounts=3)
-@expect_failure("no notification reaches a dentry whose directory is locked", strict=False, raises=AssertionError)
 def test_starved_caller_leaves_no_stale_name_in_a_locked_directory(cluster):
     """A listing keeps the directory locked while its buffer, a file of the paused third mount, is paged in."""
     first, second, third = cluster.mounts

@@ -18,6 +18,7 @@
 #include "fuse/kernel/node_table.h"
 #include "fuse/kernel/reply_cache.h"
 #include "fuse/kernel/submounts.h"
+#include "io/notifier.h"
 #include "io/task_scope.h"
 
 namespace firn {
@@ -132,6 +133,11 @@ class KernelCache final : public CacheObserver {
   // The cached names that other mounts may have changed lately, oldest first. Valid until the next revocation.
   const std::deque<RevokedEntry>& GetRevokedEntries() const { return revoked_entries_; }
 
+  // Whether the kernel may have a valid dentry in `directory` for a name that has changed. No path may pass then.
+  bool MayHaveStaleEntry(Fid directory) const { return stale_directories_.contains(directory); }
+  // Returns false if that still holds at `deadline`.
+  Task<bool> WaitForStaleEntries(Fid directory, TimePoint deadline);
+
   // Whether the kernel may use the dentry without a lookup.
   bool IsCached(const EntryKey& key) const;
 
@@ -230,6 +236,10 @@ class KernelCache final : public CacheObserver {
   Task<> InvalidateEntry(EntryKey key, bool has_name_changed = false);
   // For a dentry whose timeout a thread without CPU has yet to start. Returns whether the kernel can no longer find it.
   Task<bool> UnhashEntry(EntryKey key, Entry entry);
+  // The notification needs the directory's lock, but the invalidation of its attributes does not. So until the dentry
+  // is unhashed or has expired, each path through the directory sends a GETATTR, which waits.
+  Task<> UnhashEntryOrBlockPaths(EntryKey key, Entry entry, Future<bool> is_unhashed);
+  Task<> BlockPathsUntilExpiry(Fid directory, Entry entry);
   Task<> InvalidateAclAt(Node node, TimePoint time);
   Task<> RenewName(EntryKey key, Fid fid);
 
@@ -244,6 +254,8 @@ class KernelCache final : public CacheObserver {
   absl::flat_hash_set<Node> nodes_with_acl_;
   absl::btree_multiset<EntryKey> suspended_names_;  // By FID, as for FindEntries.
   absl::btree_multiset<Fid> changed_permissions_;
+  absl::btree_multiset<Fid> stale_directories_;
+  Notifier stale_entry_ended_;
   ExpiringMap<Fid, TimePoint> contention_ends_{kMaxContendedDirectoryCount, kContentionDuration};
   ExpiringMap<Fid, EntryKey> granted_names_{kMaxGrantedNameCount, kMaxCallDuration};
   std::deque<RevokedEntry> revoked_entries_;

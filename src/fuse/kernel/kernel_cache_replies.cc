@@ -1,5 +1,7 @@
 // The part of KernelCache that follows the replies with names until their threads have processed them. The kernel
 // starts a dentry's timeout on that thread, and so undoes an earlier ExpireEntry.
+#include <absl/cleanup/cleanup.h>
+
 #include "fuse/callers/reply_progress.h"
 #include "fuse/kernel/kernel_cache.h"
 
@@ -73,6 +75,31 @@ Task<bool> KernelCache::WaitForReplies(Entry entry, TimePoint deadline) {
   for (const std::shared_ptr<Reply>& reply : entry.replies) reply->is_awaited.Set(true);
   for (const std::shared_ptr<Reply>& reply : entry.replies) {
     if (!reply->HasNextRequest() && !co_await reply->is_processed.TakeUntil(deadline)) co_return false;
+  }
+  co_return true;
+}
+
+Task<> KernelCache::UnhashEntryOrBlockPaths(EntryKey key, Entry entry, Future<bool> is_unhashed) {
+  TaskScope blocker;
+  if (nodes_.IsKnown(key.first)) blocker.Spawn(BlockPathsUntilExpiry(nodes_.GetFid(key.first), std::move(entry)));
+  co_await notifier_.UnhashEntry(key.first, key.second, kNoDeadline);
+  is_unhashed.Set(true);
+}
+
+Task<> KernelCache::BlockPathsUntilExpiry(Fid directory, Entry entry) {
+  stale_directories_.insert(directory);
+  const absl::Cleanup unblock_paths = [this, directory] {
+    stale_directories_.erase(stale_directories_.find(directory));
+    stale_entry_ended_.NotifyAll();
+  };
+  co_await InvalidateAttributes(directory, /*includes_ended_grant=*/true);
+  co_await WaitForReplies(std::move(entry), kNoDeadline);
+  co_await Sleep(kMaxKernelTimeout);
+}
+
+Task<bool> KernelCache::WaitForStaleEntries(Fid directory, TimePoint deadline) {
+  while (MayHaveStaleEntry(directory)) {
+    if (!co_await stale_entry_ended_.Wait(deadline)) co_return false;
   }
   co_return true;
 }
