@@ -29,6 +29,17 @@ still lost data. The mount cannot detect the loss: `fuse_read_in` has no address
 **No fix** exists for an `O_DIRECT` read from another file system, or from a mount with another `/dev/fuse` inode: the mapped file's mount gets no request, and cannot see a pin.
 `test_direct_read_of_a_block_device_reaches_a_mapping` shows that loss with a loop device; without the other mount's write, the same read is stored.
 
+A third attempt looked for a slow path, on paper. `invalidate_inode_pages2_range` is the only way to drop a mapped page, and it ignores references. The read's completion then dirties a page without a file, which sends nothing.
+
+| Option | Why not |
+| --- | --- |
+| Refuse the pin | The fault that pins a page is the fault of a store. Only a mapping with `VM_IO` or `VM_PFNMAP` refuses it, and FUSE sets neither |
+| Hold the reply to the page's writeback, which precedes its removal, until no thread is reading into it | It needs a search of all threads for each dirty page, and misses AIO and io_uring. A page that the periodic writeback has cleaned since the pin sends no request |
+| Keep the dropped pages in a pipe, and store what changes in them later | Nothing tells when the read ends, and its caller sees the old bytes until the mount has noticed |
+| Write other mounts' changes into the pages with `FUSE_NOTIFY_STORE`, or drop only the changed pages | It would make the test pass, but the kernel drops all pages by itself after each truncation and each open that may not keep them. So does the mount after a failover, when the changed ranges are unknown |
+| Wait while `/proc/vmstat` counts pinned pages | Any host with RDMA or steady direct I/O always has some |
+| Refuse other mounts' calls on a file that may be mapped | The mount does not learn of `mmap`, so that means every file that is open with `O_RDWR` |
+
 **Cost.** While a mount has a file with cached pages open with `O_RDWR`, or another mount on the machine has any file open so, each uncached read request queries its caller's mappings. If the caller has a shared, writable one on Firn, it also reads three files in `/proc`. A mapped buffer takes three more copies. The query raised the median of a 4 KiB read from 51 to 105 us. With the three files, on a loaded machine, a read of 4 KiB took 1.2 ms instead of 0.2 ms, and 4.2 ms in a process with 3,000 mappings.
 
 **Test.** `test_reads_into_mappings.py` and `test_uninspected_reads_into_mappings.py`.

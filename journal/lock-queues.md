@@ -215,6 +215,9 @@ The notification's result arrives after the lock has passed on, so a loop of app
 | `fault_suspender.cc` | A read-ahead of one page and a fill for which the thread waits send the same request, and any fault shows as no call |
 | `renamed_names.cc` | It tells the lookups of one `rename` apart |
 
+**A covered mount's rename lock** still has no probe. One could start from a renaming thread's `/proc/PID/cwd`, but `..` leads from there into the covering mount, so it would need
+a pair of private directories in each working directory, and their first lookup waits for the very queue. It was not built.
+
 ## A probe can overtake the queue of renames
 
 One of 800 queued renames took over 30 s in a whole test run. Timing every call of that test showed two outcomes, in older builds too: all calls ended by 13 s, or

@@ -79,3 +79,5 @@ misses the write. So buffering, the 1.1 s and D1 cannot all hold under lost mess
 | Wait for the writer's session to expire | Not built. A paused mount would delay other mounts' calls by 30 s |
 | Send each poll through a follower too | Not built. That path ends on the same lossy link, so it only lowers the probability, and doubles the polls |
 | Extend the timeout while the leader's followers are late too | Not built. A busy machine looks the same, so a paused mount would break the 1.1 s there. The first loss has no such evidence |
+| Tell a pause from congestion by whether TCP has acknowledged the query | Not built. A healthy mount whose answer was lost has acknowledged it too, and one that is cut off has not, although it gets only 1.1 s as well |
+| Stop buffering while the link is congested | Not built. The writes that have filled the link are buffered already, and the first fill has no such evidence |
