@@ -92,6 +92,7 @@ Task<> KernelCache::BlockPathsUntilExpiry(Fid directory, Entry entry) {
     stale_directories_.erase(stale_directories_.find(directory));
     stale_entry_ended_.NotifyAll();
   };
+  EraseCheckStatus(directory);
   co_await InvalidateAttributes(directory, /*includes_ended_grant=*/true);
   co_await WaitForReplies(std::move(entry), kNoDeadline);
   co_await Sleep(kMaxKernelTimeout);
