@@ -29,7 +29,6 @@ All are from reading, unless the row says otherwise.
 | A `chmod` behind five or more `fsync` calls that wait for another mount's buffer gives `EAGAIN`. A writer that is paused for 1.4 s beside such a call gets `ETIMEDOUT` at its close (observed) | |
 | A shard accepts the id of a removed chunk; only the client prevents such a commit. A file that is relinked constantly may never finish its project review | |
 | The `open` after a create can still fail for a squashed root. A cross-shard `unlink` returns before its quota is freed | |
-| One `stat` gave `ESTALE` in 5,500 runs of `firn_mount_sim`. Its seed was not kept | `bug-outdated-call-records.md` |
 | Cached names after a suspension, `munmap` before Linux 6.16, and one fault near saturation could not be tested | `unsettled-reports.md` |
 | A wiped metadata node took 67 to 204 s to catch up beside bulk work (observed at a load average of 200) | |
 | A restore of a 0.2.0 backup deletes again what 0.2.0 undeleted after it. A restore adds a missing location without regard to failure domains, and nothing separates two copies that are in one. A drain onto too small nodes may wait without a message. An interrupted import may leave a private directory at 0755 | `bug-archive-copies-in-one-domain.md` |

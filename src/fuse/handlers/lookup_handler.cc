@@ -4,7 +4,35 @@
 
 #include <spdlog/spdlog.h>
 
+#include "fuse/callers/reply_progress.h"
+
 namespace firn {
+namespace {
+
+constexpr Duration kFormerNameTimeout = 1s;
+
+// A thread that processes a lookup of the directory `fid` under another name than `key` would move its dentry back.
+Task<> WaitForLookupsOfFormerNames(const CallTable& calls, const EntryKey& key, Fid fid, Future<bool> is_done) {
+  for (TimePoint min_reply_time; !is_done.IsReady();) {
+    TaskScope waits;
+    bool has_lookup = false;
+    calls.VisitRecords([&](const CallRecord& call) {
+      const CallRecord::LookupResult& lookup = *call.ListLookups().front();
+      if (lookup.fid != fid || lookup.key == key || call.running_request_count > 0 || call.reply_time < min_reply_time)
+        return;
+      has_lookup = true;
+      waits.Spawn(WaitUntilEntryIsProcessed(call.GetThread(),
+                                            [record = call.shared_from_this(), count = call.GetRequestCount()] {
+                                              return record->GetRequestCount() != count;
+                                            }));
+    });
+    min_reply_time = GetNow() + Duration(1);
+    co_await waits.WaitUntilAtMost(0);
+    if (!has_lookup) is_done.Set(true);
+  }
+}
+
+}  // namespace
 
 Task<> LookupHandler::Lookup(fuse_req_t handle, EntryKey key) {
   const Fid parent = nodes_.GetFid(key.first);
@@ -92,6 +120,13 @@ Task<> LookupHandler::LookupOwnDirectory(Request& request, EntryKey key) {
   if (!inode.ok() && inode.code() != pb::NOT_FOUND) co_return co_await ReplyError(request, key, inode.status());
   if (inode.ok()) inode->attributes_expiry = inode->name_expiry = {};
   if (inode.ok() && !S_ISDIR(inode->attributes.mode())) co_return request.ReplyErrno(ENOTDIR);
+  if (inode.ok() && follower_.IsOwnThread(request)) {
+    const Future<bool> is_done;
+    TaskScope waiter;
+    waiter.Spawn(WaitForLookupsOfFormerNames(request.GetAllCalls(), key, inode->attributes.fid(), is_done));
+    if (!co_await is_done.TakeUntil(GetNow() + kFormerNameTimeout))
+      co_return co_await ReplyError(request, key, Status(pb::UNAVAILABLE, "a lookup of the former name has no CPU"));
+  }
   co_await replier_.ReplyEntry(request, std::move(key), std::move(inode), ReplyKind::kLookup);
 }
 

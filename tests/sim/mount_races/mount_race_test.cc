@@ -224,6 +224,29 @@ TEST(OpenRaceTest, DescriptorShowsTheModeThatWasSetDuringItsOpen) {
   }
 }
 
+// The kernel moves a directory's dentry to the name of any lookup that returns its node, or gives ESTALE if it cannot.
+TEST(MoveRaceTest, LateLookupOfTheFormerNameDoesNotMoveTheDentryBack) {
+  World& world = Cluster::Get().world;
+  Thread reader(Cluster::Get().GetMount(/*cache_file_names=*/false));
+  Thread other(Cluster::Get().GetOtherMount());
+  DentryCache& dentries = reader.model.GetDentries();
+  for (int step = 0, step_count = 1; step < step_count; ++step) {
+    world.RunFor(kRecoveryTime);
+    const std::string root = std::to_string(++Cluster::Get().name_count);
+    for (const char* path : {"", "/a", "/b", "/a/x"}) ASSERT_EQ(other.Create(root + path, S_IFDIR), 0);
+    step_count = 0;
+    reader.thread.draw_delay = [&] { return step_count++ == step ? kLongDelay / 2 : 0s; };
+    const auto result = world.Start(reader.model.Stat(reader.thread, root + "/a/x", reader.status));
+    ASSERT_TRUE(world.RunUntil([&] { return step_count > step || result->has_value(); }));
+    ASSERT_EQ(other.Rename(root + "/a/x", root + "/b/x"), 0);
+    ASSERT_TRUE(world.RunUntil([&] { return result->has_value(); }, kLongDelay));
+    reader.thread.draw_delay = nullptr;
+    world.RunFor(kShortDelay);
+    const SimLock::Guard rename_lock = world.Run(dentries.GetRenameLock().Acquire());
+    EXPECT_EQ(reader.Stat(root + "/b/x"), 0) << "at step " << step;
+  }
+}
+
 // One mount has a file of one page open, and has written to it before.
 class RefillRaceTest : public testing::Test {
  protected:
