@@ -14,6 +14,8 @@ LAYERS = {
     "meta": ("state", "hsm", "namespace", "txn", "quota", "recovery", "lease", "coordinator", "membership", "server"),
     "fuse": ("callers", "kernel", "handlers", ""),
 }
+# These belong to the layer of their module's own directory.
+UNLAYERED_DIRECTORIES = {"takeover"}
 
 
 def read_dependencies() -> dict[str, set[str]]:
@@ -27,7 +29,8 @@ def read_dependencies() -> dict[str, set[str]]:
 
 def is_allowed(source: tuple[str, ...], header: tuple[str, ...], dependencies: dict[str, set[str]]) -> bool:
     layers = LAYERS.get(source[0], ()) if source[0] == header[0] else ()
-    source_layer, header_layer = ("/".join(parts[1:-1]) for parts in (source, header))
+    directories = ("/".join(parts[1:-1]) for parts in (source, header))
+    source_layer, header_layer = ("" if name in UNLAYERED_DIRECTORIES else name for name in directories)
     if layers and ("" in layers or (source_layer and header_layer)):
         return layers.index(header_layer) <= layers.index(source_layer)
     return header[0] in dependencies[source[0]]

@@ -96,18 +96,20 @@ Status StartOneProcess(LocalCluster& cluster, size_t index) {
 Status StopForRestart(const LocalCluster& cluster, const LocalProcess& process, bool is_forced) {
   FIRN_RETURN_IF_ERROR(cluster.CheckFeatureLevel());
   if (!process.IsAlive()) return {};
-  if (process.IsMount()) {
-    return {pb::NOT_SUPPORTED,
-            fmt::format("{} is a running mount, which cannot be handed over yet. End its jobs, unmount {} and use "
-                        "`firn cluster start`",
-                        process.node.name, process.directory.string())};
-  }
   if (!is_forced) {
     const auto cluster_operator = ClusterOperator::Connect(cluster.GetFiles());
     FIRN_RETURN_IF_ERROR(cluster_operator);
     FIRN_RETURN_IF_ERROR((*cluster_operator)->WaitUntilStoppable(process.node.id, kStopSafetyTimeout));
   }
   return LocalCluster::StopProcesses({process});
+}
+
+Status TakeOverMount(const LocalCluster& cluster, size_t index) {
+  FIRN_RETURN_IF_ERROR(cluster.CheckFeatureLevel());
+  FIRN_RETURN_IF_ERROR(cluster.TakeOverMount(cluster.ListProcesses()[index]));
+  const LocalProcess process = cluster.ListProcesses()[index];
+  std::cout << fmt::format("{} has been taken over (pid {}).\n", process.node.name, process.handle.GetPid());
+  return {};
 }
 
 ExitStatus RunStartOrRestart(const ClusterArguments& arguments, bool is_restart) {
@@ -122,8 +124,9 @@ ExitStatus RunStartOrRestart(const ClusterArguments& arguments, bool is_restart)
                                                               arguments.process_name, absl::StrJoin(names, ", "))));
   }
   const size_t index = name - names.begin();
-  const Status stopped =
-      is_restart ? StopForRestart(*cluster, cluster->ListProcesses()[index], arguments.is_forced) : Status();
+  const LocalProcess process = cluster->ListProcesses()[index];
+  if (is_restart && process.IsMount() && process.IsAlive()) return ReportStatus(TakeOverMount(*cluster, index));
+  const Status stopped = is_restart ? StopForRestart(*cluster, process, arguments.is_forced) : Status();
   return ReportStatus(stopped.ok() ? StartOneProcess(*cluster, index) : stopped);
 }
 
@@ -197,10 +200,12 @@ Examples:
   start.add_option("NAME", arguments->process_name, "A name from `firn cluster status`")->required();
   start.footer("Example:\n  firn cluster start --dir /tmp/firn-demo meta-1");
 
-  CLI::App& restart = add_command("restart", "Replace one server or mover by this executable", RunRestart);
+  CLI::App& restart = add_command("restart", "Replace one process by this executable", RunRestart);
   restart.add_option("NAME", arguments->process_name, "A name from `firn cluster status`")->required();
   restart.add_flag("--force", arguments->is_forced, "Do not wait for the other nodes");
-  restart.footer(R"(First waits until the other nodes have caught up, and exits with 75 if that takes over a minute.
+  restart.footer(
+      R"(For a server, first waits until the other nodes have caught up, and exits with 75 if that takes over a minute.
+A mount is taken over, and its programs go on.
 
 Example:
   firn cluster restart --dir /tmp/firn-demo meta-1)");

@@ -61,7 +61,8 @@ Result<std::unique_ptr<MetricsExporter>> StartMonitoring(const MonitoringOptions
                                   .name = name,
                                   .role = std::string(role),
                                   .version = FIRN_VERSION,
-                                  .credentials = *store});
+                                  .credentials = *store,
+                                  .listens_later = options.listens_later});
 }
 
 }  // namespace firn

@@ -18,6 +18,8 @@ struct MonitoringOptions {
   std::string metrics_address;
   std::string log_format = "text";
   std::string log_level = "info";
+
+  bool listens_later = false;  // See MetricsExporter::Options.
 };
 
 void AddMonitoringOptions(CLI::App& command, MonitoringOptions& options);

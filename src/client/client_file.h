@@ -28,6 +28,8 @@ struct ClientFile : std::enable_shared_from_this<ClientFile> {
   FileRegistration registration;
   AccessTimeUpdater access_times;
   uint64_t reported_error_count = 0;  // The sync of a new handle returns any later failure of `writer`.
+
+  void Transfer(auto& archive) { archive(writer, locks, registration, reported_error_count); }
 };
 
 }  // namespace firn

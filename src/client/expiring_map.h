@@ -67,11 +67,20 @@ class ExpiringMap {
   // Includes expired entries that have yet to be evicted.
   size_t GetSize() const { return entries_.size(); }
 
+  void Transfer(auto& archive) {
+    if (archive.IsReading()) Clear();
+    archive(entries_);
+    if (!archive.IsReading()) return;
+    for (auto entry = entries_.begin(); entry != entries_.end(); ++entry) index_[entry->key] = entry;
+  }
+
  private:
   struct Entry {
     Key key;
     Value value{};
     TimePoint expiry;
+
+    void Transfer(auto& archive) { archive(key, value, expiry); }
   };
 
   void EvictExpiredAt(TimePoint now, size_t max_count) {

@@ -62,6 +62,9 @@ class FileLocks {
   // Fails if the session that held the locks has ended, until all their owners have closed the file.
   Status CheckLocksAreHeld() const { return context_.sessions.CheckLocksAreHeld(fid_); }
 
+  // Only while no change is queued.
+  void Transfer(auto& archive) { archive(owners_, session_id_, is_mapped_); }
+
  private:
   using OwnerKey = std::pair<uint64_t, bool>;
   struct Owner {
@@ -69,6 +72,8 @@ class FileLocks {
     size_t queued_count = 0;
     LockRanges ranges;
     uint64_t write_error_count = 0;  // The writer's, when the owner took its exclusive locks or last lowered one.
+
+    void Transfer(auto& archive) { archive(handles, ranges, write_error_count); }
   };
   using Changes = std::list<std::shared_ptr<Change>>;
 

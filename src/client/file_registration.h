@@ -43,6 +43,11 @@ class FileRegistration {
   void DelayRecall(const Caller& caller);
   void HandleQuery();
 
+  void Transfer(auto& archive) {
+    archive(write_mode_sequence_, min_recall_time_, is_recall_delayed_, has_uncommitted_writer_, renewal_time_,
+            unknown_change_time_);
+  }
+
  private:
   static constexpr Duration kRenewalInterval = 1s;
 

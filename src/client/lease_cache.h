@@ -86,6 +86,8 @@ class LeaseCache {
   // For a new term or session, whose revocation sequences start again.
   void Clear();
 
+  void Transfer(auto& archive) { archive(own_removals_); }
+
  private:
   struct Inode {
     pb::Attributes attributes;

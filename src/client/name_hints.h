@@ -32,6 +32,8 @@ class NameHints {
     return file;
   }
 
+  void Transfer(auto& archive) { archive(slots_); }
+
  private:
   static constexpr size_t kSlotCount = 2039;  // A prime, so that the FID's shard bits count.
 
@@ -39,6 +41,8 @@ class NameHints {
     Fid fid = 0;
     Fid parent = 0;
     std::string name;
+
+    void Transfer(auto& archive) { archive(fid, parent, name); }
   };
 
   std::vector<Slot> slots_;

@@ -40,6 +40,19 @@ class OpenHandle {
   // Whether munmap(2) may have ended the handle, and the kernel has yet to report that because of its reads.
   bool MayBeUnmapped() const;
 
+  // Those of the constructor, which Transfer omits.
+  struct Parameters {
+    Fid fid = 0;
+    pb::Credentials opener;
+    pb::HandleUse use = pb::USE_NONE;
+    bool records_access = false;
+  };
+  Parameters GetParameters() const { return {file_->fid, opener_, use_, records_access_}; }
+  void Transfer(auto& archive) {
+    archive(writer_, has_written_, is_appending_, rollback_count_, open_error_count_, reported_error_count_, *errors_,
+            last_read_time_, was_flushed_);
+  }
+
  private:
   Status CheckWritable() const;
   const pb::Credentials& GetWriter() const { return writer_ ? *writer_ : opener_; }
@@ -58,7 +71,7 @@ class OpenHandle {
   uint64_t rollback_count_ = 0;  // That of the file's writer, as far as errors_ includes it.
   int waiting_write_count_ = 0;  // Those that are not buffered yet.
   Notifier write_admitted_;
-  const uint64_t open_error_count_ = file_->writer.GetErrorCount();  // Its close returns no earlier failure.
+  uint64_t open_error_count_ = file_->writer.GetErrorCount();  // Its close returns no earlier failure.
   uint64_t reported_error_count_ = file_->reported_error_count;
   const std::shared_ptr<WriteErrors> errors_ = std::make_shared<WriteErrors>();
   // Each read that began since the last RecordFlush has a copy, unless it may wait for a restore.

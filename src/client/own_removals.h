@@ -11,6 +11,8 @@
 
 namespace firn {
 
+class StateArchive;
+
 // The files of one shard that this client is removing or renaming. The shard does not revoke the client's brief leases
 // for those changes, so the client refuses each lease that may have been granted before such a change.
 class OwnRemovals {
@@ -36,6 +38,8 @@ class OwnRemovals {
     const auto file = files_.find(fid);
     return file != files_.end() && (file->second.running_count > 0 || send_time < file->second.end_time);
   }
+
+  void Transfer(StateArchive& archive);
 
  private:
   struct File {

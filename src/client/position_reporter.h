@@ -19,6 +19,9 @@ class PositionReporter {
   void ReportSession(uint64_t session_id);
   void CancelSessionReport() { session_reports_.CancelAll(); }
 
+  // The successor repeats a report that may be on its way.
+  void Transfer(auto& archive) { archive(position_); }
+
  private:
   Task<> RunReports();
   Task<> SendSessionReport(uint64_t session_id);

@@ -21,6 +21,8 @@ class RollbackDetector {
 
   uint64_t GetRollbackCount() const { return rollback_count_; }
 
+  void Transfer(auto& archive) { archive(committed_version_, generation_, rollback_count_); }
+
  private:
   uint64_t committed_version_ = 0;  // 0 if no commit remains.
   uint32_t generation_ = 0;         // The latest one that is known to include committed_version_.

@@ -335,6 +335,7 @@ Task<> Session::Attach() {
   co_await DropLeases();
   if (id_ == 0) co_return;
   term_ = announced_term_;
+  reports_succession_ = is_successor_;
   pb::PollRequest request = MakePollRequest();
   request.set_is_attach(true);
   required_filter_count_ = kFiltersAfterRead;
@@ -353,6 +354,7 @@ Task<> Session::Attach() {
 pb::PollRequest Session::MakePollRequest() {
   pb::PollRequest request;
   FillHeader(*request.mutable_session());
+  if (std::exchange(reports_succession_, false)) request.set_successor_feature_level(GetHighestFeatureLevel());
   request.mutable_pending_unlocks()->Assign(pending_unlocks_.begin(), pending_unlocks_.end());
   have_pending_unlocks_changed_ = false;
   if (std::optional<pb::LeaderTime> time = std::exchange(unechoed_time_, std::nullopt)) {

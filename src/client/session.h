@@ -111,6 +111,13 @@ class Session {
   // As of the last mutation; 0 before the first.
   uint64_t GetMaxInlineFileSize() const { return max_inline_file_size_; }
 
+  // See the methods of Client.
+  bool IsSettled() const;
+  void Transfer(StateArchive& archive);
+  void Resume() {
+    if (is_successor_) Start();
+  }
+
  private:
   // Keeps the session from being idle.
   class Usage {
@@ -182,7 +189,9 @@ class Session {
 
   bool is_running_ = false;
   bool has_expired_ = false;
-  uint64_t open_request_id_ = 0;  // Kept until an OpenSession request has been answered.
+  bool is_successor_ = false;        // Another process has opened the session.
+  bool reports_succession_ = false;  // In the next poll.
+  uint64_t open_request_id_ = 0;     // Kept until an OpenSession request has been answered.
   // When the first failed poll since the last response was sent.
   TimePoint silence_start_time_ = kNoDeadline;
   int poll_count_ = 0;

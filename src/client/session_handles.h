@@ -83,6 +83,11 @@ class SessionHandles {
   void MoveClosesTo(pb::PollRequest& request);
   void ListOpenHandles(pb::PollRequest& request);
 
+  void Transfer(auto& archive) {
+    archive(handles_, earlier_closes_, closed_fids_, ended_reservations_, writable_fids_, queried_fids_, last_sequence_,
+            has_urgent_close_);
+  }
+
  private:
   struct Handle {
     uint64_t sequence = 0;
@@ -104,6 +109,12 @@ class SessionHandles {
 
     // Fills `report` for a message after which the shard has only the current uses.
     void ReportUses(Fid fid, pb::Handle& report);
+
+    void Transfer(auto& archive) {
+      archive(sequence, first_sequence, closed_sequence, quota_size_limit, reservation, reserved_begin, reserved_end,
+              reference_count, use_counts, registered_use_bits, write_mode, write_mode_expiry, grant.session_id,
+              grant.term, is_registered, is_queried, has_late_writes);
+    }
   };
 
   absl::btree_map<Fid, Handle> handles_;

@@ -48,6 +48,11 @@ class SessionPool {
   void StartSessions();
   Task<> CloseSessions();
 
+  // See the methods of Client.
+  bool IsSettled() const;
+  void Transfer(StateArchive& archive);
+  void ResumeSessions();
+
  private:
   Session& GetShardSession(ShardId shard) { return sessions_.try_emplace(shard, context_, shard).first->second; }
 

@@ -20,6 +20,8 @@ class ChunkClient;
 struct FileVersion {
   uint64_t size = 0;
   uint64_t data_version = 0;
+
+  void Transfer(auto& archive) { archive(size, data_version); }
 };
 
 // A cache above the client, such as the kernel's, that holds metadata under the client's leases. The client has
@@ -69,6 +71,7 @@ struct ClientOptions {
   bool updates_access_times = false;
   // The observer checks a directory's search permission before each use of a name in it.
   bool observer_checks_search_permission = false;
+  bool is_successor = false;          // It opens no session before Client::ResumeSessions.
   CacheObserver* observer = nullptr;  // Must outlive the client.
   ChunkClient* chunks = nullptr;      // Replaces the default one. Must outlive the client.
 };

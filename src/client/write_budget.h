@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <utility>
 
 #include "common/ids.h"
@@ -14,7 +15,10 @@ class WriteBudget {
   explicit WriteBudget(uint64_t limit) : limit_(limit) {}
 
   void Charge(ShardId shard, uint64_t byte_count) { used_.Add(shard, byte_count); }
-  void Release(ShardId shard, uint64_t byte_count) { Subtract(used_, shard, byte_count); }
+  void Release(ShardId shard, uint64_t byte_count) {
+    if (shrinking_limit_) *shrinking_limit_ -= std::min(*shrinking_limit_, byte_count / 2);
+    Subtract(used_, shard, byte_count);
+  }
 
   // A large append is held whole until its commit. It reserves its length beside the limit, so it blocks no other
   // write.
@@ -31,9 +35,17 @@ class WriteBudget {
     if (std::exchange(is_upload_backlog_full_, is_full) && !is_full) released_.NotifyAll();
   }
 
+  // While it shrinks, writes may use only half of the bytes that are released. So they slow down, but none waits for
+  // the whole buffer.
+  void SetShrinking(bool is_shrinking) {
+    shrinking_limit_ = is_shrinking ? std::optional(used_.total) : std::nullopt;
+    released_.NotifyAll();
+  }
+
   // Each shard may use 1/16 of the limit in any case, because a shard that is down never releases its bytes.
   bool HasSpace(ShardId shard, uint64_t excess_bytes = 0) const {
-    const bool is_full = used_.total >= limit_ + excess_bytes || (excess_bytes == 0 && is_upload_backlog_full_);
+    const bool is_limited = is_upload_backlog_full_ || used_.total >= shrinking_limit_.value_or(limit_);
+    const bool is_full = used_.total >= limit_ + excess_bytes || (excess_bytes == 0 && is_limited);
     return !is_full || used_.GetCount(shard) < limit_ / 16;
   }
 
@@ -60,6 +72,7 @@ class WriteBudget {
   }
 
   const uint64_t limit_;
+  std::optional<uint64_t> shrinking_limit_;
   ByteCounts used_;
   ByteCounts reserved_;
   bool is_upload_backlog_full_ = false;

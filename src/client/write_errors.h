@@ -26,6 +26,8 @@ class WriteErrors {
   const Status& GetFlushError() const { return error_; }
   void ClearErrors() { error_ = loss_ = next_write_error_ = Status(); }
 
+  void Transfer(auto& archive) { archive(error_, loss_, next_write_error_); }
+
  private:
   Status error_;
   Status loss_;

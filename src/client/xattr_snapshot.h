@@ -17,6 +17,8 @@ struct XattrSnapshot {
 
   pb::Attributes permissions;  // With the ACLs.
   pb::XattrList list;
+
+  void Transfer(auto& archive) { archive(permissions, list); }
 };
 
 }  // namespace firn

@@ -24,6 +24,8 @@ class LeaderClock {
     return result;
   }
 
+  void Transfer(auto& archive) { archive(sample_, sample_time_); }
+
  private:
   pb::LeaderTime sample_;
   TimePoint sample_time_ = GetNow();

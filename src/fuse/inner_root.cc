@@ -44,10 +44,11 @@ int LookUpInnerRoot(int outer_mount, int device) {
 }
 
 // The kernel caches these replies forever, apart from the attributes of the inner root.
-void ServeStartupRequest(fuse_session* session, const fuse_buf& buffer) {
+void ServeStartupRequest(fuse_session* session, const fuse_buf& buffer, std::string& init_request) {
   constexpr uint64_t kCacheSeconds = uint64_t{1} << 30;
   const auto& header = *static_cast<const fuse_in_header*>(buffer.mem);
   if (header.opcode == FUSE_INIT) {
+    init_request.assign(static_cast<const char*>(buffer.mem), buffer.size);
     fuse_session_process_buf(session, &buffer);
   } else if (header.opcode == FUSE_GETATTR) {
     const fuse_attr_out body = {
@@ -63,22 +64,22 @@ void ServeStartupRequest(fuse_session* session, const fuse_buf& buffer) {
   }
 }
 
-int ServeLookupOfInnerRoot(fuse_session* session, int outer_mount) {
+int ServeLookupOfInnerRoot(fuse_session* session, int outer_mount, std::string& init_request) {
   pollfd device = {.fd = fuse_session_fd(session), .events = POLLIN, .revents = 0};
   std::future<int> lookup = std::async(std::launch::async, LookUpInnerRoot, outer_mount, device.fd);
   fuse_buf buffer = {};
   const absl::Cleanup free_buffer = [&] { free(buffer.mem); };
   while (lookup.wait_for(std::chrono::seconds(0)) != std::future_status::ready) {
     if (poll(&device, 1, kPollMilliseconds) == 1 && fuse_session_receive_buf(session, &buffer) > 0)
-      ServeStartupRequest(session, buffer);
+      ServeStartupRequest(session, buffer, init_request);
   }
   return lookup.get();
 }
 
 }  // namespace
 
-Result<bool> MountInnerRoot(fuse_session* session, const std::filesystem::path& mount_point,
-                            bool updates_access_times) {
+Result<bool> MountInnerRoot(fuse_session* session, const std::filesystem::path& mount_point, bool updates_access_times,
+                            std::string& init_request) {
   UniqueDescriptor device(open("/dev/fuse", O_RDWR | O_CLOEXEC | O_NONBLOCK));
   const UniqueDescriptor outer_mount = CreateOuterMount(device.Get(), updates_access_times);
   if (outer_mount.Get() < 0 || UniqueDescriptor(CloneMount(outer_mount.Get(), "")).Get() < 0) return false;
@@ -88,7 +89,7 @@ Result<bool> MountInnerRoot(fuse_session* session, const std::filesystem::path& 
   device = UniqueDescriptor();
 
   const std::string context = fmt::format("cannot mount on {}", mount_point.string());
-  if (const int error_number = ServeLookupOfInnerRoot(session, outer_mount.Get()))
+  if (const int error_number = ServeLookupOfInnerRoot(session, outer_mount.Get(), init_request))
     return MakeErrnoStatus(error_number, context);
   const UniqueDescriptor inner_mount(CloneMount(outer_mount.Get(), kInnerRootName));
   if (inner_mount.Get() < 0 || AttachMount(inner_mount.Get(), mount_point.c_str()) != 0)

@@ -10,8 +10,10 @@
 // instead, as a bind mount would. See journal/path-walks.md.
 namespace firn {
 
-// Connects `session` to a new mount on `mount_point`, and serves its INIT request. Returns false, without any effect,
-// unless the process has CAP_SYS_ADMIN and the kernel can clone a detached mount. libfuse does not unmount the result.
-Result<bool> MountInnerRoot(fuse_session* session, const std::filesystem::path& mount_point, bool updates_access_times);
+// Connects `session` to a new mount on `mount_point`, and serves and stores its INIT request. Returns false, without
+// any effect, unless the process has CAP_SYS_ADMIN and the kernel can clone a detached mount. libfuse does not unmount
+// the result.
+Result<bool> MountInnerRoot(fuse_session* session, const std::filesystem::path& mount_point, bool updates_access_times,
+                            std::string& init_request);
 
 }  // namespace firn

@@ -36,10 +36,18 @@ struct MountOptions {
 
   // Optional. Runs once the kernel accepts calls on the mount point.
   Function<void()> on_ready;
+
+  // Takes over the running mount at `mount_point` instead of mounting.
+  bool takes_over = false;
+  // Starts `program` as a child process that takes this mount over.
+  Function<Result<pid_t>(const std::string& program)> start_successor;
+  // Optional. Runs just before this process exits after a takeover.
+  Function<void(pid_t successor)> on_handed_over;
 };
 
 // Mounts the file system and serves it on the calling thread, until it is unmounted or the process receives SIGTERM,
-// SIGINT or SIGHUP. It then commits buffered writes and unmounts. The cluster need not be up yet.
+// SIGINT or SIGHUP. It then commits buffered writes and unmounts. The cluster need not be up yet,
+// except for a takeover. If another process takes the mount over, this one exits.
 Status RunMount(MountOptions options);
 
 }  // namespace firn

@@ -26,6 +26,9 @@ MountServer::MountServer(MountOptions& options, Network& network, fuse_session* 
   kernel_cache_.SetNameChecker(std::bind_front(&MountServer::CheckName, this));
   if (options.create_ioctl_handler) ioctl_handler_ = options.create_ioctl_handler(client_, network, options.config);
   network_.SetAgeSource([this] { return lock_queues_.GetBacklogAge(); });
+  dispatcher_.handlers.emplace(options_.config, absolute(options_.mount_point), client_, nodes_, kernel_cache_,
+                               page_cache_, ioctl_handler_.get());
+  dispatcher_.permissions = &dispatcher_.handlers->refresher;
 }
 
 MountServer::~MountServer() {
@@ -34,9 +37,10 @@ MountServer::~MountServer() {
 }
 
 Task<Status> MountServer::Run() {
-  dispatcher_.handlers.emplace(options_.config, absolute(options_.mount_point), client_, nodes_, kernel_cache_,
-                               page_cache_, ioctl_handler_.get());
-  dispatcher_.permissions = &dispatcher_.handlers->refresher;
+  if (options_.takes_over) {
+    handover_.Resume();
+    if (options_.on_ready) options_.on_ready();
+  }
   co_await stop_requested_.Take();
   const Status writeback = is_connected_ ? co_await dispatcher_.handlers->writes.WriteBackAllFiles() : Status();
   dispatcher_.handlers.reset();
@@ -51,6 +55,7 @@ Task<Status> MountServer::Run() {
 
 ClientOptions MountServer::AddObserver(ClientOptions options) {
   options.observer = &observer_;
+  options.is_successor = options_.takes_over;
   options.observer_checks_search_permission = !options_.config.root_squash;
   options.idle_session_timeout = Duration::max();  // OwnerTracker needs a session while the kernel has an inode.
   return options;
@@ -75,7 +80,13 @@ Task<> MountServer::FinishStartup() {
 }
 
 void MountServer::ServeRequest(const fuse_buf& buffer) {
+  if (!handover_.HoldRequest(buffer)) DispatchRequest(buffer);
+}
+
+void MountServer::DispatchRequest(const fuse_buf& buffer) {
   const auto& header = *static_cast<const fuse_in_header*>(buffer.mem);
+  dispatcher_.raw_request = {static_cast<const char*>(buffer.mem), buffer.size};
+  if (header.opcode == FUSE_INIT) dispatcher_.init_request = dispatcher_.raw_request;
   if (lock_prober_.ServeRequest(header) || expiry_probe_.ServeRequest(header)) return;
   if (dispatcher_.handlers && dispatcher_.handlers->capabilities.IsDenied(header))
     return ReplyToRawRequest(session_, header, EACCES);

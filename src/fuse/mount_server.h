@@ -4,6 +4,7 @@
 #include "fuse/kernel/expiry_probe.h"
 #include "fuse/kernel/lock_prober.h"
 #include "fuse/mount.h"
+#include "fuse/takeover/handover.h"
 #include "runtime/proc_files.h"
 
 namespace firn {
@@ -46,7 +47,8 @@ class KernelObserver : public CacheObserver {
 // simulator runs it too.
 class MountServer {
  public:
-  // The user data of `session` is `dispatcher`. `device` is that of the mounted file system.
+  // The user data of `session` is `dispatcher`. `device` is that of the mounted file system. With
+  // MountOptions::takes_over, Handover::Transfer precedes Run.
   MountServer(MountOptions& options, Network& network, fuse_session* session, Dispatcher& dispatcher, dev_t device);
   MountServer(const MountServer&) = delete;
   ~MountServer();
@@ -54,6 +56,7 @@ class MountServer {
   // A request may be answered from this cache instead of by ServeRequest.
   ReplyCache& GetReplyCache() { return kernel_cache_.GetReplyCache(); }
   void ServeRequest(const fuse_buf& buffer);
+  Handover& GetHandover() { return handover_; }
 
   // Run returns after these, and fails if it has to end without committing all writes. It needs further requests to be
   // served until then, unless the connection has ended.
@@ -65,6 +68,7 @@ class MountServer {
   ClientOptions AddObserver(ClientOptions options);
   Task<bool> CheckName(Fid parent, std::string name, Fid fid);
   Task<> FinishStartup();
+  void DispatchRequest(const fuse_buf& buffer);
 
   MountOptions& options_;
   Network& network_;
@@ -83,6 +87,8 @@ class MountServer {
   InodeLockMonitor inode_locks_{client_,     nodes_,       notifier_,         kernel_cache_,
                                 page_cache_, lock_queues_, dispatcher_.calls, absolute(options_.mount_point)};
   std::unique_ptr<IoctlHandler> ioctl_handler_;
+  Handover handover_{client_,     notifier_,   kernel_cache_,
+                     page_cache_, dispatcher_, std::bind_front(&MountServer::DispatchRequest, this)};
   Future<bool> stop_requested_;
   bool is_connected_ = true;
   Status startup_status_;

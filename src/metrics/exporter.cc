@@ -85,22 +85,29 @@ class FuseMetrics final : public prometheus::Collectable {
 
 Result<std::unique_ptr<MetricsExporter>> MetricsExporter::Create(const Options& options) {
   std::unique_ptr<MetricsExporter> exporter(new MetricsExporter);
-  exporter->exposer_ = StartHttpServer(options.address);
-  if (!exporter->exposer_) {
-    return Status(pb::IO_ERROR, fmt::format("cannot serve metrics on {}: the port is in use or not permitted, or the "
-                                            "address is not of this machine",
-                                            options.address));
-  }
+  exporter->address_ = options.address;
   exporter->registry_ = std::make_shared<prometheus::Registry>();
   prometheus::Registry& registry = *exporter->registry_;
   AddConstant(registry, "firn_info", "The process's identity",
               {{"name", options.name}, {"role", options.role}, {"version", options.version}}, 1);
   AddConstant(registry, "firn_start_time_seconds", "When the process started", {},
               ToUnixSeconds(std::chrono::system_clock::now()));
-  exporter->exposer_->RegisterCollectable(exporter->registry_);
   exporter->process_ = std::make_shared<ProcessMetrics>(options.credentials);
-  exporter->exposer_->RegisterCollectable(exporter->process_);
+  if (!options.listens_later) FIRN_RETURN_IF_ERROR(exporter->Listen());
   return exporter;
+}
+
+Status MetricsExporter::Listen() {
+  exposer_ = StartHttpServer(address_);
+  if (!exposer_) {
+    return {pb::IO_ERROR, fmt::format("cannot serve metrics on {}: the port is in use or not permitted, or the "
+                                      "address is not of this machine",
+                                      address_)};
+  }
+  exposer_->RegisterCollectable(registry_);
+  exposer_->RegisterCollectable(process_);
+  if (fuse_requests_) exposer_->RegisterCollectable(fuse_requests_);
+  return {};
 }
 
 MetricsExporter::~MetricsExporter() = default;
@@ -111,7 +118,7 @@ RequestObserver& MetricsExporter::AddLoop() {
 
 void MetricsExporter::AddFuseRequests(std::function<FuseRequestCounts()> get_counts) {
   fuse_requests_ = std::make_shared<FuseMetrics>(std::move(get_counts));
-  exposer_->RegisterCollectable(fuse_requests_);
+  if (exposer_) exposer_->RegisterCollectable(fuse_requests_);
 }
 
 void MetricsExporter::AddServer(ServerHost& host) {

@@ -32,10 +32,14 @@ class MetricsExporter {
     std::string role;
     std::string version;
     std::shared_ptr<const CredentialStore> credentials;
+    bool listens_later = false;  // For an address that is still in use.
   };
 
   static Result<std::unique_ptr<MetricsExporter>> Create(const Options& options);
   ~MetricsExporter();
+
+  // Follows Options::listens_later, and the other calls. Blocks for some seconds while the port is in use.
+  Status Listen();
 
   // An observer for the network of one event loop. It lives as long as the exporter.
   RequestObserver& AddLoop();
@@ -49,6 +53,7 @@ class MetricsExporter {
  private:
   MetricsExporter() = default;
 
+  std::string address_;
   std::shared_ptr<prometheus::Registry> registry_;
   std::vector<std::unique_ptr<RequestObserver>> observers_;
   std::shared_ptr<prometheus::Collectable> process_;

@@ -4,6 +4,8 @@ A fault is a recorded event with the arguments `kind`, `target` and `scope`. The
   "server"  One server or mover. Nothing may fail.
   "mount"   The mounts listed in `mounts`, as HOST:PATH. Nothing may fail on the others.
   "outage"  Anything more, such as a shard's majority. Calls may fail with EAGAIN or ETIMEDOUT.
+
+The takeover of the `replaced_mounts` allows only that a running `firn` command on them asks to be run again.
 """
 
 import dataclasses
@@ -67,18 +69,36 @@ class CallChecker:
         elif call.operation == "increment" and call.error == "EIO":
             is_allowed = any(fault.end - fault.start > SESSION_TIMEOUT for fault in own_faults)
         elif call.operation == "firn":
-            is_allowed = is_mount_dead or is_command_result_allowed(call, is_outage or self.may_lack_archive(call))
+            is_allowed = (
+                is_mount_dead
+                or self.is_ended_by_takeover(call)
+                or is_command_result_allowed(call, is_outage or self.may_lack_archive(call))
+            )
         else:
             is_allowed = call.error is None or self.is_race_error(call, calls_of_group)
         if not is_allowed:
             yield Violation("A3", f"no fault or race allows the outcome of {call}")
+
+    def is_ended_by_takeover(self, call: Call) -> bool:
+        return (
+            call.error is None
+            and any("has been replaced" in line for line in call.result["errors"])
+            and call.result["status"] == 75
+            and any(
+                f"{call.host}:{call.mount}" in fault.arguments.get("replaced_mounts", ())
+                and fault.start - self.clock_error < call.end
+                and call.start < fault.end + self.clock_error
+                for fault in self.faults
+            )
+        )
 
     def may_lack_archive(self, call: Call) -> bool:
         """A release and the commands for volumes need every archive node, and a release needs the mounts too."""
         return not {"release", "volume"}.isdisjoint(call.arguments["command"]) and any(
             fault.start - self.clock_error < call.end and call.start < get_release_refusal_end(fault)
             for fault in self.faults
-            if fault.arguments["target"] not in ("meta", "data", "mover") or self.may_lack_handles(fault)
+            if fault.arguments["kind"] != "takeover"
+            and (fault.arguments["target"] not in ("meta", "data", "mover") or self.may_lack_handles(fault))
         )
 
     def may_lack_handles(self, fault: Call) -> bool:

@@ -27,6 +27,7 @@ FAULTS = (
     *((kind, role) for kind in ("full_disk", "corrupt") for role in ("meta", "data")),
     ("cut_clients", "meta"),
     ("wipe", "mover"),
+    ("takeover", "mount"),
     ("kill_all", "all"),
     ("pause_majority", "meta"),
 )
@@ -104,14 +105,17 @@ class FaultInjector:
         finally:
             mount_processes = [process for process in processes if process.role == "mount"]
             mounts = [path for path, p in zip(self._cluster.mounts, mount_processes, strict=True) if p in targets]
+            mount_names = [f"{socket.gethostname()}:{path}" for path in mounts]
+            is_takeover = kind == "takeover"
             self._writer.write_event(
                 "fault",
                 start,
                 kind=kind,
                 target=role,
                 names=[process.name for process in targets],
-                scope="outage" if len(targets) > 1 else "mount" if mounts else "server",
-                mounts=[f"{socket.gethostname()}:{path}" for path in mounts],
+                scope="outage" if len(targets) > 1 else "mount" if mounts and not is_takeover else "server",
+                mounts=[] if is_takeover else mount_names,
+                replaced_mounts=mount_names if is_takeover else [],
             )
         if kind == "wipe" and role != "mover":
             # Makes the next rollback return to a state from before the wipe has been repaired.
@@ -134,6 +138,9 @@ class FaultInjector:
             yield
             for process in targets:
                 send_signal(process.pid, signal.SIGCONT)
+        elif kind == "takeover":
+            self._cluster.reload_mount(self._cluster.mounts[self._cluster.list_processes("mount").index(targets[0])])
+            yield
         elif kind == "slow_link":
             with slow_down_link(self._cluster, targets[0], **self._generator.choice(LINK_CONDITIONS)):
                 yield

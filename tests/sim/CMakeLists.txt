@@ -30,6 +30,7 @@ if(NOT FIRN_SANITIZER)
   target_link_libraries(firn_mount_sim firn_kernel_model firn_fuse firn_meta firn_data CLI11::CLI11)
   add_test(NAME mount_sim_seeds COMMAND firn_mount_sim --seed 1 --count 200 --jobs 8)
   add_test(NAME mount_sim_split_seeds COMMAND firn_mount_sim --split --seed 1 --count 60 --jobs 8)
+  add_test(NAME mount_sim_takeover_seeds COMMAND firn_mount_sim --takeovers --seed 1 --count 60 --jobs 8)
 
   add_executable(mount_race_test mount_races/mount_race_test.cc mount/simulated_mount.cc)
   target_link_libraries(mount_race_test firn_kernel_model firn_fuse firn_meta firn_data GTest::gmock_main)

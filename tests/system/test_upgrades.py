@@ -28,6 +28,10 @@ def get_upgrade_status(cluster):
     return json.loads(cluster.run_firn("upgrade", "status", "--json", cluster.mounts[0]).stdout)
 
 
+def list_client_levels(cluster):
+    return [client["highest_level"] for client in get_upgrade_status(cluster)["clients"]]
+
+
 def list_nodes(cluster):
     return [process for process in cluster.list_processes() if process.role != "mount"]
 
@@ -47,8 +51,7 @@ def stop_mount(cluster, mount):
 def upgrade_mounts(cluster):
     cluster.executable_name = NEW
     for mount in cluster.list_processes("mount"):
-        stop_mount(cluster, mount)
-        cluster.start(mount)
+        cluster.restart(mount)
 
 
 def read_stamps(cluster):
@@ -70,9 +73,9 @@ def assert_fails(result, exit_status, message):
 def test_upgrade_downgrade_and_finalization_under_load_cause_no_error(cluster):
     level = get_upgrade_status(cluster)["feature_level"]
     (stamp,) = read_stamps(cluster)
-    upgrade_mounts(cluster)
     nodes = list_nodes(cluster)
     with run_checked_load(cluster, call_timeout_ms=5000):
+        upgrade_mounts(cluster)
         restart_nodes(cluster, NEW, nodes)
         status = get_upgrade_status(cluster)
         assert (status["feature_level"], status["highest_common_level"]) == (level, level + 1)
@@ -100,11 +103,12 @@ def test_finalization_waits_for_each_node_and_connected_mount(cluster):
         restart_nodes(cluster, NEW, list_nodes(cluster))
         status = get_upgrade_status(cluster)
         assert {node["highest_level"] for node in status["nodes"]} == {level + 1}
-        assert [client["highest_level"] for client in status["clients"]] == [level]
+        assert list_client_levels(cluster) == [level]
         assert_fails(finalize(), 1, str(cluster.mounts[0]))
-        restart = cluster.run_firn("cluster", "restart", "--dir", cluster.directory, "mount-0", check=False)
-        assert_fails(restart, 1, "cannot be handed over")
-    upgrade_mounts(cluster)
+        for executable_name, client_level in ((NEW, level + 1), (OLD, level), (NEW, level + 1)):
+            cluster.executable_name = executable_name
+            cluster.restart(cluster.get_process("mount-0"))
+            wait_until(lambda expected=[client_level]: list_client_levels(cluster) == expected, "the mount's level")
 
     mover = cluster.get_process("mover-0")
     cluster.kill(mover)

@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/wait.h>
+#include <sysexits.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -13,6 +15,7 @@
 
 #include "admin/status.h"
 #include "cli/local_cluster/mount_point.h"
+#include "fuse/takeover/predecessor.h"
 #include "runtime/config_storage.h"
 #include "runtime/data_directory.h"
 #include "runtime/system_loop.h"
@@ -148,6 +151,11 @@ std::vector<LocalProcess> LocalCluster::ListProcesses(bool includes_removed_node
   uint32_t mount_number = 0;
   for (LocalProcess& process : processes) {
     process.handle = ProcessHandle::Load(GetPidPath(process.node.name));
+    if (process.IsMount() && !process.IsAlive()) {
+      // `firn mount` may have taken it over.
+      if (const std::optional<pid_t> pid = FindMountProcess(process.directory))
+        process.handle = ProcessHandle::Find(*pid);
+    }
     if (!has_metrics_) continue;
     process.metrics_address =
         MakeMetricsAddress(config_.nodes[0], process.IsMount(), process.IsMount() ? ++mount_number : process.node.id);
@@ -203,18 +211,43 @@ Status LocalCluster::EnableMetrics() {
   return ReplaceLocalFile(directory_ / kMetricsFile, "");
 }
 
-Result<UniqueDescriptor> LocalCluster::SpawnProcess(const LocalProcess& process) const {
+std::vector<std::string> LocalCluster::MakeArguments(const LocalProcess& process) const {
   std::vector<std::string> arguments = {process.GetRoleName(), "--config", GetFiles().config_path, "--ready-fd",
                                         std::to_string(kReadyDescriptor)};
   if (has_metrics_) arguments.insert(arguments.end(), {"--metrics-address", process.metrics_address});
-  FIRN_RETURN_IF_ERROR(CleanUpAfterProcess(process));
   if (process.IsMount()) {
-    FIRN_RETURN_IF_ERROR(CreateLocalDirectory(process.directory));
     arguments.push_back(process.directory);
   } else {
     arguments.insert(arguments.end(), {"--name", process.node.name, "--data-dir", process.directory});
   }
-  return SpawnDetached(std::move(arguments), GetLogPath(process), GetPidPath(process.node.name));
+  return arguments;
+}
+
+Result<UniqueDescriptor> LocalCluster::SpawnProcess(const LocalProcess& process) const {
+  FIRN_RETURN_IF_ERROR(CleanUpAfterProcess(process));
+  if (process.IsMount()) FIRN_RETURN_IF_ERROR(CreateLocalDirectory(process.directory));
+  return SpawnDetached(MakeArguments(process), GetLogPath(process), GetPidPath(process.node.name));
+}
+
+Status LocalCluster::TakeOverMount(const LocalProcess& process) const {
+  std::vector<std::string> arguments = MakeArguments(process);
+  arguments.emplace_back("--takeover");
+  const std::filesystem::path pid_path = GetPidPath(process.node.name + ".successor");
+  const Result<UniqueDescriptor> ready_pipe = SpawnDetached(std::move(arguments), GetLogPath(process), pid_path);
+  FIRN_RETURN_IF_ERROR(ready_pipe);
+  if (const Status ready = WaitUntilReady(*ready_pipe, kStartTimeout); !ready.ok()) {
+    int wait_status = 0;
+    const bool has_exited =
+        ready.code() != pb::TIMED_OUT && waitpid(ProcessHandle::Load(pid_path).GetPid(), &wait_status, 0) > 0;
+    const bool may_retry = has_exited && WIFEXITED(wait_status) && WEXITSTATUS(wait_status) == EX_TEMPFAIL;
+    return {may_retry ? pb::UNAVAILABLE : ready.code(),
+            fmt::format("the new process of {} {}; {} ends with:\n{}", process.node.name, ready.message(),
+                        GetLogPath(process).string(), ReadLogTail(GetLogPath(process)))};
+  }
+  if (rename(pid_path.c_str(), GetPidPath(process.node.name).c_str()) != 0)
+    return MakeErrnoStatus(errno, fmt::format("cannot rename {}", pid_path.string()));
+  WaitUntilExited({process.handle}, kKillTimeout);
+  return {};
 }
 
 Status LocalCluster::StartConcurrently(const std::vector<LocalProcess>& processes) const {

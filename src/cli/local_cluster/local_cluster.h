@@ -59,6 +59,9 @@ class LocalCluster {
   // Starts those of `processes` that are not alive, and waits until they accept requests.
   Status StartProcesses(const std::vector<LocalProcess>& processes) const;
 
+  // Has a new process take over the running mount `process`, which goes on if that fails.
+  Status TakeOverMount(const LocalProcess& process) const;
+
   // Waits until every shard has a leader and every mount answers.
   Status WaitUntilServing() const;
 
@@ -67,6 +70,7 @@ class LocalCluster {
 
  private:
   std::filesystem::path GetPidPath(std::string_view name) const;
+  std::vector<std::string> MakeArguments(const LocalProcess& process) const;
   Result<UniqueDescriptor> SpawnProcess(const LocalProcess& process) const;
   Status StartConcurrently(const std::vector<LocalProcess>& processes) const;
 

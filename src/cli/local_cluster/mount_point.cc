@@ -9,8 +9,8 @@
 #include <future>
 #include <thread>
 
-#include "cli/local_cluster/process.h"
 #include "cli/mount_table.h"
+#include "runtime/child_process.h"
 #include "runtime/local_file.h"
 
 namespace firn {

@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <spawn.h>
-#include <sys/wait.h>
 #include <unistd.h>
 
 #include <array>
@@ -12,6 +11,7 @@
 #include <optional>
 #include <thread>
 
+#include "runtime/child_process.h"
 #include "runtime/proc_files.h"
 
 namespace firn {
@@ -38,14 +38,6 @@ std::optional<KernelRecord> ReadKernelRecord(pid_t pid) {
 // A large process still has the state R or D for a while after kill(2) has returned.
 bool HasPendingKill(pid_t pid) {
   return (ParseStatusMask(ReadProcFile(pid, "status"), "ShdPnd").value_or(0) & ToSignalBit(SIGKILL)) != 0;
-}
-
-std::vector<char*> MakeArgumentVector(std::vector<std::string>& arguments) {
-  std::vector<char*> pointers;
-  pointers.reserve(arguments.size() + 1);
-  for (std::string& argument : arguments) pointers.push_back(argument.data());
-  pointers.push_back(nullptr);
-  return pointers;
 }
 
 Result<pid_t> SpawnInNewSession(std::vector<std::string>& arguments, int log_descriptor, int ready_descriptor) {
@@ -84,11 +76,17 @@ ProcessHandle ProcessHandle::Load(const std::filesystem::path& pid_path) {
   return process;
 }
 
+ProcessHandle ProcessHandle::Find(pid_t pid) {
+  ProcessHandle process;
+  process.pid_ = pid;
+  if (std::optional<KernelRecord> record = ReadKernelRecord(pid)) process.start_identity_ = record->start_identity;
+  return process;
+}
+
 // Not synced: a power loss also ends the process.
 Status ProcessHandle::Save(pid_t pid, const std::filesystem::path& pid_path) {
-  const std::optional<KernelRecord> record = ReadKernelRecord(pid);
   std::ofstream file(pid_path);
-  file << pid << ' ' << (record ? record->start_identity : "") << '\n';
+  file << pid << ' ' << Find(pid).start_identity_ << '\n';
   return file.flush() ? Status() : MakeErrnoStatus(errno, fmt::format("cannot write {}", pid_path.string()));
 }
 
@@ -144,14 +142,6 @@ Status WaitUntilReady(const UniqueDescriptor& ready_pipe, Duration timeout) {
     return {pb::TIMED_OUT, fmt::format("is not ready after {} ms", ToMilliseconds(timeout))};
   }
   return (request.revents & POLLIN) != 0 ? Status() : Status(pb::IO_ERROR, "exited during its start");
-}
-
-bool RunProgram(std::vector<std::string> arguments) {
-  pid_t pid = 0;
-  int wait_status = 0;
-  return posix_spawnp(&pid, arguments.front().c_str(), nullptr, nullptr, MakeArgumentVector(arguments).data(),
-                      environ) == 0 &&
-         TEMP_FAILURE_RETRY(waitpid(pid, &wait_status, 0)) == pid && wait_status == 0;
 }
 
 }  // namespace firn

@@ -28,6 +28,8 @@ class ProcessHandle {
   // A handle in state kExited if `pid_path` is absent or malformed.
   static ProcessHandle Load(const std::filesystem::path& pid_path);
   static Status Save(pid_t pid, const std::filesystem::path& pid_path);
+  // The process that has `pid` now.
+  static ProcessHandle Find(pid_t pid);
 
   pid_t GetPid() const { return pid_; }
   ProcessState GetState() const;
@@ -51,8 +53,5 @@ Result<UniqueDescriptor> SpawnDetached(std::vector<std::string> arguments, const
 
 // Waits for the byte that a process writes to its readiness pipe.
 Status WaitUntilReady(const UniqueDescriptor& ready_pipe, Duration timeout);
-
-// Runs a program from PATH and waits for it. Returns whether it exited with status 0.
-bool RunProgram(std::vector<std::string> arguments);
 
 }  // namespace firn

@@ -104,7 +104,7 @@ Task<std::optional<intptr_t>> FaultSuspender::HoldThread(pid_t thread, std::opti
   if (file && intercepted_signal == 0 && (has_failed || !is_in_call)) {
     restore.Spawn(WaitUntilResident(thread, *file, finished));
   }
-  while (restore.GetTaskCount() > 0 && !co_await HasPendingSignal(thread)) {
+  while (restore.GetTaskCount() > 0 && is_waiting_ && !co_await HasPendingSignal(thread)) {
     if (PollThread(thread)) co_return std::nullopt;
     if (restore.GetTaskCount() > 0) co_await finished.Wait(GetNow() + kSignalPollInterval);
   }

@@ -35,6 +35,12 @@ class FaultSuspender {
   // The error of the restore for which `thread` has just waited. Its repeated read must then fail.
   Status GetRestoreError(pid_t thread, FileHandle file);
 
+  // While it is false, stopped threads go on at once, and repeat their faults or calls.
+  void SetWaiting(bool is_waiting) { is_waiting_ = is_waiting; }
+  bool IsTracing(pid_t thread) const { return tracers_.contains(thread); }
+  bool IsIdle() const { return tasks_.GetTaskCount() == 0; }
+  void Transfer(auto& archive) { archive(failures_); }
+
  private:
   using FailureCheck = bool (*)(pid_t thread, const SystemCall& call);
 
@@ -53,6 +59,7 @@ class FaultSuspender {
   Task<> WaitUntilResident(pid_t thread, FileHandle file, Notifier& finished);
 
   Client& client_;
+  bool is_waiting_ = true;
   // By traced thread. PTRACE_SEIZE waits for an execve in the same process, which may be waiting for a restore.
   absl::flat_hash_map<pid_t, std::shared_ptr<WorkerPool>> tracers_;
   ExpiringMap<std::pair<pid_t, FileHandle>, std::pair<TimePoint, Status>> failures_{kMaxFailureCount, kFailureLifetime};

@@ -36,6 +36,8 @@ class AppendDetector {
   void RecordOpener(Request& request, int flags);
   Task<> HandleInodeLock(Fid fid, bool is_probe);
 
+  bool IsIdle() const { return tasks_.GetTaskCount() == 0; }
+
  private:
   static constexpr Duration kAppendCheckInterval = 1s;
 

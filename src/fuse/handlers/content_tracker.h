@@ -18,6 +18,10 @@ class ContentTracker {
     refreshes_[shard].Spawn(RefreshFiles(shard));
   }
 
+  bool IsIdle() const {
+    return std::ranges::all_of(refreshes_, [](const auto& entry) { return entry.second.GetTaskCount() == 0; });
+  }
+
  private:
   Task<> RefreshFiles(ShardId shard) {
     for (const Fid fid : page_cache_.files.ListReadableFiles(shard)) {

@@ -65,7 +65,10 @@ class ControlHandler : public IoctlHandler {
     if (request.has_start()) co_return StartJob(ioctl, request.start());
 
     const auto found = jobs_.find(request.job_id());
-    if (found == jobs_.end() || found->second->uid != ioctl.caller.uid()) {
+    // A takeover ends all jobs.
+    if (found == jobs_.end())
+      co_return Status(pb::UNAVAILABLE, "The process of the mount has been replaced; run the command again");
+    if (found->second->uid != ioctl.caller.uid()) {
       co_return Status(pb::INVALID_ARGUMENT, fmt::format("the caller has no job {:#x}", request.job_id()));
     }
     const std::shared_ptr<Job> job = found->second;

@@ -28,6 +28,8 @@ class DirectoryHandlers {
   // `ioctl` lacks only its caller.
   Task<> ServeIoctl(fuse_req_t handle, IoctlRequest ioctl, bool is_directory);
 
+  void Transfer(StateArchive& archive);
+
  private:
   void IdentifyCaller(const Request& request, IoctlRequest& ioctl);
   // For READDIRPLUS. Returns the entry's size, which exceeds that of `buffer` if it does not fit.

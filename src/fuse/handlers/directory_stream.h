@@ -26,10 +26,16 @@ class DirectoryStream {
   // Offset 0 starts a new listing. The credentials are the opener's, not those of `reader`.
   Task<Result<std::span<const Entry>>> Read(uint64_t offset, Client::Listing listing, const Caller& reader);
 
+  const pb::Credentials& GetOpener() const { return opener_.GetLoadedCredentials(); }
+  // The successor fetches the current page again.
+  void Transfer(auto& archive) { archive(records_, end_offset_, last_name_, is_complete_); }
+
  private:
   struct PageRecord {
     std::string after_name;
     std::string encoded_names;
+
+    void Transfer(auto& archive) { archive(after_name, encoded_names); }
   };
   using PageRecords = std::map<uint64_t, PageRecord>;  // By the offset of the first name.
 

@@ -25,6 +25,8 @@ class InodeCollector {
   // The errno for a lookup of `key` by that thread. Unset for a directory on the way.
   std::optional<int> FindLookupError(const EntryKey& key) const;
 
+  void Transfer(auto& archive) { archive(revoked_directories_, next_sweep_count_); }
+
  private:
   static constexpr size_t kMinSweepCount = 4096;
 

@@ -32,6 +32,8 @@ class LookupHandler {
   // Serves the open of a placeholder, whose kernel inode would have a page cache of its own. The retry gets the file.
   Task<> RefuseOpen(fuse_req_t handle, Fid fid);
 
+  void Transfer(auto& archive) { archive(symlink_targets_); }
+
  private:
   static constexpr size_t kMaxSymlinkTargetCount = 1024;
 

@@ -61,6 +61,9 @@ class MappedPageWriter {
   // `read_deadline`, it buffers the changed bytes without reading the file's size or content first.
   Task<Status> WritePages(Fid fid, FileHandle file, uint64_t offset, std::string_view data, TimePoint read_deadline);
 
+  bool IsIdle() const { return invalidations_.GetTaskCount() == 0; }
+  void Transfer(StateArchive& archive);
+
  private:
   struct Range {
     uint64_t begin = 0;
@@ -69,6 +72,8 @@ class MappedPageWriter {
   struct Snapshot {
     std::string content;
     uint64_t generation = 0;
+
+    void Transfer(auto& archive) { archive(content, generation); }
   };
   struct File {
     bool takes_snapshots = false;
@@ -90,6 +95,11 @@ class MappedPageWriter {
     Notifier merged;
     bool is_committing = false;
     Notifier committed;
+
+    void Transfer(auto& archive) {
+      archive(takes_snapshots, has_all_snapshots, has_uncached_change, has_writable_open, snapshots, generation,
+              generation_size);
+    }
   };
 
   std::shared_ptr<File> FindFile(Fid fid) const;

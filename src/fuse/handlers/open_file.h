@@ -49,6 +49,14 @@ struct OpenFile {
   uint64_t submitted_length = 0;  // Of the append that InspectWrite has just found among the submissions, or 0.
   // The end and the time of the last write, if that was uninspected and the kernel may have split it there.
   std::pair<uint64_t, TimePoint> uninspected_split;
+
+  // Only without `append`.
+  void Transfer(auto& archive) {
+    archive(fid, cache, was_released, is_executed, writeback_errors.open_number, writeback_errors.synced_number,
+            has_written, has_unsynced_write, syncing_threads, sync_write_errors, throttled_call.thread,
+            throttled_call.next_offset, throttled_call.end_offset, append_check_time, uses_append_flag,
+            uninspected_split);
+  }
 };
 
 using OpenFileTable = absl::flat_hash_map<FileHandle, OpenFile>;

@@ -154,6 +154,7 @@ Task<> OpenHandlers::Create(fuse_req_t handle, EntryKey key, mode_t mode, fuse_f
 
 Task<> OpenHandlers::Open(fuse_req_t handle, Fid fid, fuse_file_info info) {
   Request request(handle, "open", fid);
+  request.AllowReplay();
   if (page_cache_.IsWritebackOrProbe(request.GetThread(), fid)) {
     info.fh = WritebackCalls::kHandle;
     info.keep_cache = info.noflush = 1;

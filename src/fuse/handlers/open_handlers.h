@@ -33,6 +33,8 @@ class OpenHandlers {
   Task<> Open(fuse_req_t handle, Fid fid, fuse_file_info info);
   Task<> Release(fuse_req_t handle, FileHandle file);
 
+  void Transfer(auto& archive) { archive(files_, writeback_errors_, mapping_registry_); }
+
  private:
   // Checks access, and truncates for O_TRUNC. Only a CREATE request has that flag; a SETATTR follows an OPEN instead.
   Task<Result<OpenedFile>> OpenExisting(const Caller& caller, Fid fid, int flags);

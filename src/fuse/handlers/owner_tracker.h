@@ -24,6 +24,11 @@ class OwnerTracker {
   // For a new leader or session, which has lost the reports that this mount had yet to receive.
   void StartShardRefresh(ShardId shard);
 
+  bool IsIdle() const {
+    return tasks_.GetTaskCount() == 0 &&
+           std::ranges::all_of(shard_refreshes_, [](const auto& entry) { return entry.second.GetTaskCount() == 0; });
+  }
+
  private:
   Task<> RefreshNodes(Fid fid, Node current_node, Future<bool> is_done);
   Task<> RefreshUsedNodes(ShardId shard);

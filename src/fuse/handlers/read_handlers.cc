@@ -114,6 +114,7 @@ Task<Result<std::string>> ReadHandlers::ReadPages(const Request& request, FileHa
 
 Task<> ReadHandlers::ReadDirectly(Request& request, FileHandle file, uint64_t offset, size_t length) {
   using enum Request::Interruption;
+  request.AllowReplay();
   if (request.HasIoUringDefect() && files_.at(file).cache.is_direct) {
     if (const Status status = co_await CheckDirectTransfer(request); !status.ok()) co_return request.Reply(status);
   }
@@ -155,7 +156,11 @@ void ReadHandlers::SendReadReply(fuse_req_t handle, std::string data) {
     return;
   }
   fuse_req_interrupt_func(handle, nullptr, nullptr);  // The handle now outlives its Request.
-  reply_threads_.Submit([handle, data = std::move(data)] { fuse_reply_buf(handle, data.data(), data.size()); });
+  ++unsent_reply_count_;
+  reply_threads_.Submit([this, handle, data = std::move(data)] {
+    fuse_reply_buf(handle, data.data(), data.size());
+    --unsent_reply_count_;
+  });
 }
 
 // After EOPNOTSUPP the kernel copies through the page cache; ENOSYS would turn this request off for all files. A

@@ -26,6 +26,8 @@ class ReadHandlers {
   Task<> Read(fuse_req_t handle, fuse_file_info info, uint64_t offset, size_t length);
   Task<> RefuseCopy(fuse_req_t handle, FileHandle source);
 
+  bool HasUnsentReplies() const { return unsent_reply_count_ > 0; }
+
  private:
   Task<> FillPages(Request& request, FileHandle file, uint64_t offset, size_t length);
   // As Client::Read, but it also times out for the sake of the calls that wait for the pages.
@@ -40,6 +42,7 @@ class ReadHandlers {
   FaultSuspender& faults_;
   OpenFileTable& files_;
   FailedFills failed_fills_;
+  std::atomic<size_t> unsent_reply_count_ = 0;
   WorkerPool reply_threads_{"firn-reply", 8};
 };
 

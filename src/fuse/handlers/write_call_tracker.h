@@ -29,11 +29,18 @@ class WriteCallTracker {
   // For a call that has got the inode's lock.
   void EndCalls(Fid fid);
 
+  // Whether a call on `fid`, or on any file, has further parts that must follow before a commit.
+  bool IsJoiningCall(Fid fid) const { return appending_files_.contains(fid); }
+  bool IsIdle() const { return tasks_.GetTaskCount() == 0; }
+  void Transfer(auto& archive) { archive(unreserved_calls_); }
+
  private:
   // A file's last write request, if it may have further parts and has no reservation because it was a sole writer's.
   struct UnreservedCall {
     FileHandle file = 0;
     bool is_request_running = true;
+
+    void Transfer(auto& archive) { archive(file, is_request_running); }
   };
 
   // Whether `write` may be the next request of the incomplete call, or of one that is an append.

@@ -40,11 +40,15 @@ class WritebackErrors {
     return is_new ? file->error : Status();
   }
 
+  void Transfer(auto& archive) { archive(files_, error_count_); }
+
  private:
   struct File {
     Status error;
     uint64_t number = 0;
     bool is_synced = false;
+
+    void Transfer(auto& archive) { archive(error, number, is_synced); }
   };
 
   static constexpr size_t kMaxFileCount = size_t{1} << 18;

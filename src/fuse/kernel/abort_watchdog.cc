@@ -1,6 +1,7 @@
 #include "fuse/kernel/abort_watchdog.h"
 
 #include <fcntl.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/stat.h>
 #include <sys/wait.h>
@@ -32,8 +33,14 @@ Result<UniqueDescriptor> OpenAbortFile(const std::filesystem::path& mount_point)
   return error;
 }
 
+std::atomic<bool>* CreateSharedFlag() {
+  void* memory = mmap(nullptr, sizeof(std::atomic<bool>), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  FIRN_CHECK(memory != MAP_FAILED, "mmap: errno {}", errno);
+  return new (memory) std::atomic<bool>(false);
+}
+
 // Follows a fork, so it makes only system calls.
-[[noreturn]] void RunWatchdog(pid_t parent, int abort_file) {
+[[noreturn]] void RunWatchdog(pid_t parent, int abort_file, const std::atomic<bool>& is_armed) {
   sigset_t signals;
   sigfillset(&signals);
   pthread_sigmask(SIG_SETMASK, &signals, nullptr);
@@ -44,22 +51,23 @@ Result<UniqueDescriptor> OpenAbortFile(const std::filesystem::path& mount_point)
   siginfo_t signal = {};
   while (getppid() == parent && (sigwaitinfo(&signals, &signal) != SIGUSR1 || signal.si_pid != parent)) {
   }
-  _exit(write(0, "1", 1) == 1 ? EXIT_SUCCESS : EXIT_FAILURE);
+  _exit(!is_armed || write(0, "1", 1) == 1 ? EXIT_SUCCESS : EXIT_FAILURE);
 }
 
 }  // namespace
 
-AbortWatchdog::AbortWatchdog(const std::filesystem::path& mount_point) {
+AbortWatchdog::AbortWatchdog(const std::filesystem::path& mount_point) : is_armed_(CreateSharedFlag()) {
   const Result<UniqueDescriptor> abort_file = OpenAbortFile(mount_point);
   const pid_t parent = getpid();
   if (abort_file.ok()) pid_ = fork();
-  if (pid_ == 0) RunWatchdog(parent, abort_file->Get());
+  if (pid_ == 0) RunWatchdog(parent, abort_file->Get(), *is_armed_);
   if (pid_ > 0) return;
   const Status error = abort_file.ok() ? MakeErrnoStatus(errno, "fork") : abort_file.status();
   spdlog::warn("if this process is killed, calls may hang until the FUSE connection is aborted: {}", error.message());
 }
 
 AbortWatchdog::~AbortWatchdog() {
+  munmap(is_armed_, sizeof *is_armed_);
   if (pid_ <= 0) return;
   kill(pid_, SIGKILL);
   TEMP_FAILURE_RETRY(waitpid(pid_, nullptr, 0));

@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include <atomic>
 #include <filesystem>
 
 namespace firn {
@@ -19,7 +20,11 @@ class AbortWatchdog {
   AbortWatchdog& operator=(const AbortWatchdog&) = delete;
   ~AbortWatchdog();
 
+  // It is not armed at first, nor while another process may serve the connection.
+  void SetArmed(bool is_armed) { *is_armed_ = is_armed; }
+
  private:
+  std::atomic<bool>* const is_armed_;  // In memory that the child shares.
   pid_t pid_ = -1;
 };
 

@@ -33,6 +33,10 @@ struct CachedHandle {
   bool is_writable = false;
   bool has_direct_flag = false;  // O_DIRECT, which a cached handle can have too.
   bool has_untraceable_writer = false;
+
+  void Transfer(auto& archive) {
+    archive(open_version, is_direct, is_readable, is_writable, has_direct_flag, has_untraceable_writer);
+  }
 };
 
 struct PageWrite {
@@ -61,6 +65,8 @@ struct PastFill {
   uint64_t end = 0;
   pid_t thread = 0;
   TimePoint receive_time;
+
+  void Transfer(auto& archive) { archive(begin, end, thread, receive_time); }
 };
 
 // A reply that `thread` may still be processing, and that must not meet a larger size. Most can lower the size.
@@ -70,6 +76,8 @@ struct ResizingReply {
   bool precedes_writes;  // The inode's lock has no other holder before the kernel has processed the reply.
 
   bool operator==(const ResizingReply&) const = default;
+
+  void Transfer(auto& archive) { archive(thread, send_time, precedes_writes); }
 };
 
 // The invalidation of the pages in [begin, end).
@@ -180,6 +188,17 @@ struct CachedFile {
   // It would write each dirty one separately while the caller waits.
   bool MustHideMtime(const pb::Attributes& attributes) const {
     return has_pages && writer_count > 0 && (was_written || (IsMappable() && attributes.mtime() != kernel_mtime));
+  }
+
+  void Transfer(auto& archive) {
+    archive(state, min_size, max_size, unconfirmed_size, pending_size, resizing_thread, has_failed_resize,
+            has_skipped_search, has_read_only_resize, update_size, fill_time, past_fills, dropped_page_offset,
+            announced_version, outdated_time, size_version, shrink_count, resizing_replies, may_have_older_size,
+            may_have_lost_size, has_regained_size, cached_version, pending_version, has_pages, has_new_pages,
+            is_marked_stale, kernel_mtime, open_count, writer_count, cached_writer_count, has_direct_writer,
+            has_untraceable_writer, writeback_time, truncation_writeback_end, was_written, was_written_since_size_reply,
+            has_cached_append, has_failed_write, has_write_gap, has_partial_write, writing_thread, written_end,
+            former_sizes);
   }
 };
 

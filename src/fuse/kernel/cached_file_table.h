@@ -60,6 +60,8 @@ class CachedFileTable {
   // Whether `attributes` show no data although pages may be dirty. A program such as tar would then read nothing.
   bool HidesDirtyPages(const pb::Attributes& attributes) const;
 
+  void Transfer(auto& archive) { archive(kernel_inodes_, open_files_, closed_files_, unapplied_versions_); }
+
  private:
   static constexpr size_t kMaxClosedFileCount = 65536;
 
@@ -68,6 +70,8 @@ class CachedFileTable {
     uint64_t max_size = 0;    // An upper bound while the file is closed.
     uint64_t reply_size = 0;  // See RecordAppliedSize.
     TimePoint reply_expiry;
+
+    void Transfer(auto& archive) { archive(lookup_count, max_size, reply_size, reply_expiry); }
   };
 
   KernelNotifier& notifier_;

@@ -31,6 +31,8 @@ class CallRecord : public std::enable_shared_from_this<CallRecord> {
 
     // The rename may have taken any inode that the name has had from the dentry cache.
     bool IsUnidentifiedSource() const { return may_be_source && node == 0; }
+
+    void Transfer(auto& archive) { archive(key, node, fid, file_link_count, is_directory, may_be_source); }
   };
 
   // The names of an unlink, rmdir or rename.
@@ -40,6 +42,8 @@ class CallRecord : public std::enable_shared_from_this<CallRecord> {
     Fid non_empty_target = 0;        // A directory with entries that the retry has found under `removed`.
     // The request at which the retry has found its source, or else `removed`, absent. It then ends without a change.
     uint64_t absence_request_count = UINT64_MAX;
+
+    void Transfer(auto& archive) { archive(removed, source, non_empty_target, absence_request_count); }
   };
 
   // After ESTALE the kernel retries a call once. This is what is known about the attempt that has sent a request.
@@ -108,10 +112,10 @@ class CallRecord : public std::enable_shared_from_this<CallRecord> {
   void RecordRefusedRetry() { refused_retry_ = {*std::exchange(retried_change_, std::nullopt), request_count_}; }
   // That rename, if the current request is the next one and a lookup of its target `key`.
   const Change* FindRefusedRetry(const EntryKey& key) const {
-    const bool is_repeat = refused_retry_ && refused_retry_->second + 1 == request_count_;
-    return is_repeat && refused_retry_->first.removed == key ? &refused_retry_->first : nullptr;
+    const bool is_repeat = refused_retry_ && refused_retry_->request_count + 1 == request_count_;
+    return is_repeat && refused_retry_->change.removed == key ? &refused_retry_->change : nullptr;
   }
-  void ResumeRefusedRetry() { retried_change_ = refused_retry_->first; }
+  void ResumeRefusedRetry() { retried_change_ = refused_retry_->change; }
   // For a retry that has ended without a request.
   void DiscardRetry() { retried_change_.reset(); }
   // Does that unless the retry is a rename with the last components of the thread's current one.
@@ -170,10 +174,22 @@ class CallRecord : public std::enable_shared_from_this<CallRecord> {
   struct Redirection {
     SystemCall call;
     TimePoint end_time;
+
+    void Transfer(auto& archive) { archive(call, end_time); }
   };
   std::optional<Redirection> redirection;
   // The last request was a lookup of this name, and has failed with ESTALE.
   std::optional<EntryKey> stale_lookup;
+
+  void Transfer(auto& archive) {
+    archive(last_regular_file, reply_time, is_in_path_walk, may_wait_for_inode, has_removed_name, redirection,
+            stale_lookup, request_count_, request_time_, last_lookup_, lookup_of_previous_name_, retried_change_,
+            refused_retry_, inode_retry_end_, inode_retry_deadline_, is_first_request_expected_,
+            is_final_request_expected_);
+    if (archive.TransferNumber(MayBeInXattrRetry() ? 1 : 0) == 0) return;
+    if (archive.IsReading()) BeginXattrRetry();
+    archive(*retry_xattrs_);
+  }
 
  private:
   const pid_t thread_;
@@ -183,7 +199,13 @@ class CallRecord : public std::enable_shared_from_this<CallRecord> {
   LookupResult last_lookup_;
   LookupResult lookup_of_previous_name_;
   std::optional<Change> retried_change_;
-  std::optional<std::pair<Change, uint64_t>> refused_retry_;  // With the count of its last request.
+  struct RefusedRetry {
+    Change change;
+    uint64_t request_count = 0;  // At its last request.
+
+    void Transfer(auto& archive) { archive(change, request_count); }
+  };
+  std::optional<RefusedRetry> refused_retry_;
   TimePoint inode_retry_end_;
   TimePoint inode_retry_deadline_;
   bool is_first_request_expected_ = false;
@@ -206,6 +228,12 @@ class CallTable {
   void VisitRecords(FunctionRef<void(const CallRecord&)> visit) const {
     records_.VisitValues([&](const std::shared_ptr<CallRecord>& record) { visit(*record); });
   }
+
+  // The mount has answered no new request since `start_time`.
+  void ExcludePause(TimePoint start_time) {
+    records_.VisitValues([&](const std::shared_ptr<CallRecord>& record) { record->ExtendInodeRetry(start_time); });
+  }
+  void Transfer(StateArchive& archive);
 
  private:
   static constexpr Duration kRetention = 60s;  // Longer than a namespace call lasts.

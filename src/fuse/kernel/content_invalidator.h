@@ -20,6 +20,8 @@ class ContentInvalidator {
   // Follows a result that is outdated, once the change is visible. Waits briefly for the changed pages and the size.
   Task<pb::PageState> WaitForContent(Fid fid);
 
+  bool IsIdle() const { return tasks_.GetTaskCount() == 0; }
+
  private:
   Task<> LowerSize(Fid fid);
   std::vector<RangeDrop> StartRangeDrops(Fid fid, const std::vector<pb::ByteRange>& ranges);

@@ -47,6 +47,8 @@ class DirectoryTimes {
   // are allowed.
   Task<bool> InvalidateTimes(Fid directory);
 
+  void Transfer(auto& archive) { archive(can_invalidate_); }
+
  private:
   static constexpr size_t kMaxDirectoryCount = 16384;
   static constexpr Duration kRetention = 64s;

@@ -129,6 +129,8 @@ class KernelCache final : public CacheObserver {
     EntryKey key;
     Fid fid = 0;
     TimePoint time;
+
+    void Transfer(auto& archive) { archive(key, fid, time); }
   };
   // The cached names that other mounts may have changed lately, oldest first. Valid until the next revocation.
   const std::deque<RevokedEntry>& GetRevokedEntries() const { return revoked_entries_; }
@@ -146,6 +148,12 @@ class KernelCache final : public CacheObserver {
 
   Task<> InvalidateLease(pb::Lease lease, uint64_t kernel_call_id) override;
   Task<> InvalidateShard(ShardId shard) override;
+
+  // While grants are off, replies have no timeouts and the kernel keeps no ACL.
+  void SetGranting(bool is_granting);
+  bool HasGrants();
+  // Only without grants.
+  void Transfer(auto& archive) { archive(directory_times_, granted_names_, revoked_entries_, missed_invalidations_); }
 
  private:
   static constexpr Duration kMaxKernelTimeout = 1s;
@@ -247,6 +255,7 @@ class KernelCache final : public CacheObserver {
   const NodeTable& nodes_;
   const bool cache_file_names_;
   const bool root_squash_;
+  bool is_granting_ = true;
   DirectoryTimes directory_times_{notifier_};
   ReplyCache reply_cache_;
   absl::flat_hash_map<Fid, AttributeGrant> attributes_;

@@ -44,6 +44,8 @@ class KernelNotifier {
   // The mount must answer requests until this returns.
   Task<> WaitUntilIdle() { return jobs_.WaitUntilAtMost(0); }
 
+  bool IsIdle() const { return jobs_.GetTaskCount() == 0; }
+
  private:
   static constexpr size_t kMaxThreadCount = 64;
   static constexpr size_t kMaxProbeThreadCount = 1024;

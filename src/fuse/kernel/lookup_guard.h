@@ -33,6 +33,8 @@ class LookupGuard {
   // Reads `directory` as the superuser. STALE if it has been removed.
   Task<Result<bool>> HasEntries(Fid directory, Duration timeout);
 
+  void Transfer(auto& archive) { archive(loops_); }
+
  private:
   // Whether the thread's previous lookup can be that of a rename's source, and that name has changed since.
   bool MayHaveLostSource(const CallRecord& call, const EntryKey& key, Fid fid);

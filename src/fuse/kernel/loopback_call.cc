@@ -34,6 +34,12 @@ RunningThreads& GetRunningThreads() {
   return *threads;
 }
 
+// The loop of each call. The simulator has several on one thread.
+using CallToken = std::shared_ptr<const EventLoop*>;
+thread_local std::vector<CallToken::weak_type> running_calls;
+
+Task<int> AwaitCall(Task<int> result, CallToken /*token*/) { co_return co_await result; }
+
 }  // namespace
 
 bool LoopbackCall::IsThreadOfAnyCall(pid_t thread) {
@@ -43,10 +49,21 @@ bool LoopbackCall::IsThreadOfAnyCall(pid_t thread) {
   return threads.ids.contains(thread);
 }
 
+bool LoopbackCall::IsAnyRunning() {
+  return std::ranges::any_of(running_calls, [](const CallToken::weak_type& call) {
+    const CallToken token = call.lock();
+    return token && *token == &EventLoop::GetCurrent();
+  });
+}
+
 Task<int> LoopbackCall::Run(Function<bool()> call) const { return Run(std::move(call), GetLoopbackCallPool()); }
 
 Task<int> LoopbackCall::Run(Function<bool()> call, WorkerPool& pool) const {
-  return pool.Run([call = std::move(call), thread = thread_]() mutable {
+  const CallToken token = std::make_shared<const EventLoop*>(&EventLoop::GetCurrent());
+  std::erase_if(running_calls, [](const auto& entry) { return entry.expired(); });
+  running_calls.push_back(token);
+  auto run_call = [call = std::move(call), thread = thread_, token = token]() mutable {
+    const CallToken held_token = std::move(token);
     return GetKernel().RunOnPrivateThread([&](pid_t private_thread) {
       *thread = private_thread;
       GetRunningThreads().SetRunning(private_thread, true);
@@ -57,7 +74,8 @@ Task<int> LoopbackCall::Run(Function<bool()> call, WorkerPool& pool) const {
       *thread = -1;
       return has_succeeded;
     });
-  });
+  };
+  return AwaitCall(pool.Run(std::move(run_call)), token);
 }
 
 }  // namespace firn

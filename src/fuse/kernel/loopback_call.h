@@ -26,6 +26,9 @@ class LoopbackCall {
   // Any thread may call.
   static bool IsThreadOfAnyCall(pid_t thread);
 
+  // For the calls of the current event loop. One runs until both its thread and its task have ended.
+  static bool IsAnyRunning();
+
  private:
   std::shared_ptr<std::atomic<pid_t>> thread_ = std::make_shared<std::atomic<pid_t>>(-1);
 };

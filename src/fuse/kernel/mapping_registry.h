@@ -6,6 +6,8 @@
 
 namespace firn {
 
+class StateArchive;
+
 // Tells the mounts on one machine which of them have a file open with O_RDWR, as a shared, writable mapping requires.
 // Such a mount holds an advisory read lock on the byte of /dev/fuse whose offset is its device number. So a query is
 // one system call that waits for no mount, and the kernel removes the entry of a mount that dies.
@@ -22,6 +24,8 @@ class MappingRegistry {
   static bool HasOtherMount();
   // Whether `device` is that of another, registered mount. Thread-safe.
   static bool IsOtherMount(dev_t device);
+
+  void Transfer(StateArchive& archive);
 
  private:
   void SetLock(int type) const;

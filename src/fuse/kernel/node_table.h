@@ -16,6 +16,8 @@
 
 namespace firn {
 
+class StateArchive;
+
 // Names an inode of the kernel: a FID, or an alias of one. An alias has its FID's shard.
 using Node = Fid;
 
@@ -81,6 +83,8 @@ class NodeTable {
     struct stat status = {};
     bool has_xattrs = false;
     std::string access_acl;  // As in pb::Attributes.
+
+    void Transfer(auto& archive) { archive(status, has_xattrs, access_acl); }
   };
   void RecordStatus(Node node, const LastStatus& status);
   const LastStatus* FindStatus(Node node) const;
@@ -98,6 +102,8 @@ class NodeTable {
 
   size_t GetSize() const { return nodes_.size(); }
 
+  void Transfer(StateArchive& archive);
+
  private:
   static constexpr Fid kAliasCount = Fid{1} << 24;
   static constexpr Fid kAliasBits = (Fid{1} << kFidSequenceBits) - kAliasCount;
@@ -109,11 +115,15 @@ class NodeTable {
     EntryKey location;            // The last value of `key`.
     bool is_hashed = true;
     LastStatus status;
+
+    void Transfer(auto& archive) { archive(fid, lookup_count, key, location, is_hashed, status); }
   };
 
   struct SpecialFile {
     uint64_t lookup_count = 0;
     LastStatus status;
+
+    void Transfer(auto& archive) { archive(lookup_count, status); }
   };
 
   Node AddAlias(Fid fid);

@@ -29,6 +29,8 @@ class RenameLoopGuard {
   // `node` and those above it, without the root. Each has a location.
   Nodes ListPathNodes(Node node) const;
 
+  void Transfer(auto& archive) { archive(former_ancestor_expiries_); }
+
  private:
   static constexpr Duration kMaxCallDuration = 30s;
   static constexpr size_t kMaxNodeCount = 16384;

@@ -40,6 +40,8 @@ class ReplyPreparer {
   void BeginTruncation(Fid fid, pid_t thread);
   void EndTruncation(Fid fid) { truncations_.Update(fid).end_time = GetNow(); }
 
+  void Transfer(auto& archive) { archive(truncations_); }
+
  private:
   static constexpr size_t kMaxTruncationCount = 65536;
 
@@ -49,6 +51,8 @@ class ReplyPreparer {
     TimePoint end_time;  // kNoDeadline until the reply.
     uint64_t resized_version =
         CachedFile::kUnknownVersion;  // The kernel's size is that of this data version or a later one.
+
+    void Transfer(auto& archive) { archive(thread, end_time, resized_version); }
   };
 
   // Whether a reply may lower the size. STALE if its caller can do without that only by repeating its call.

@@ -29,6 +29,8 @@ class SizeUpdater {
   // Brings all pages and the size of an open file up to `attributes`, as a file lock requires.
   Task<> Revalidate(pb::Attributes attributes);
 
+  bool IsIdle() const { return tasks_.GetTaskCount() == 0; }
+
  private:
   Task<> RunUpdate(Fid fid, uint64_t size, uint64_t data_version, bool drops_all_pages);
 

@@ -18,6 +18,8 @@ Node GetNodeOfPath(const std::filesystem::path& path);
 struct WorkingDirectory {
   pid_t thread = 0;          // One of the threads that work in it.
   bool is_unhashed = false;  // The kernel has dropped the dentry's name, so getcwd fails.
+
+  void Transfer(auto& archive) { archive(thread, is_unhashed); }
 };
 using WorkingDirectories = absl::flat_hash_map<Node, WorkingDirectory>;
 

@@ -18,8 +18,8 @@ constexpr Duration kRecoveryTime = 4s;  // A mount counts as slow until it has a
 
 class MountSimulation {
  public:
-  MountSimulation(uint64_t seed, bool splits_directories)
-      : world_(seed), scenario_(DrawMountScenario(random_, splits_directories)) {}
+  MountSimulation(uint64_t seed, bool splits_directories, bool has_takeovers)
+      : world_(seed), scenario_(DrawMountScenario(random_, splits_directories)), has_takeovers_(has_takeovers) {}
 
   MountStatistics Run() {
     spdlog::warn("{}", scenario_.ToString());
@@ -39,7 +39,7 @@ class MountSimulation {
     CheckNameHistory(state_.name_calls);
     return {
         .counts = {world_.GetScheduler().GetEventCount(), static_cast<uint64_t>((world_.GetNow() - kStartTime) / 1s),
-                   request_count, state_.call_count, state_.failed_call_count, state_.long_call_count},
+                   request_count, state_.call_count, state_.failed_call_count, state_.long_call_count, takeover_count_},
         .trace_hash = world_.GetScheduler().GetTraceHash()};
   }
 
@@ -107,6 +107,20 @@ class MountSimulation {
         }
       }
       tasks_.Spawn(FreeDentries(mount.GetModel().GetDentries()));
+      if (has_takeovers_) tasks_.Spawn(RepeatTakeovers(mount));
+    }
+  }
+
+  // A successor that is slow to start is a paused mount.
+  Task<> RepeatTakeovers(SimulatedMount& mount) {
+    while (GetNow() < state_.end_time) {
+      co_await Sleep(random_.GetDuration(0s, std::min<Duration>(scenario_.duration / 4, 3s)));
+      const Duration delay = random_.GetDuration(0s, scenario_.faults == kPausedMounts ? 2s : 20ms);
+      const Status status = co_await mount.TakeOver(delay, /*is_completed=*/random_.Draw(0.8));
+      spdlog::warn("takeover by {}: {}", mount.GetProcess().GetName(), status.ToString());
+      takeover_count_ += status.ok() ? 1 : 0;
+      if (status.code() == pb::UNAVAILABLE && scenario_.faults == kNone)
+        ReportViolation("a takeover fails without a fault: {}", status.message());
     }
   }
 
@@ -122,7 +136,10 @@ class MountSimulation {
       spdlog::warn("pausing {} for {} ms", process->GetName(), ToMilliseconds(duration));
     for (Process* process : processes) process->Pause();
     world_.RunFor(duration);
-    for (Process* process : processes) process->Resume();
+    for (Process* process : processes) {
+      const auto has_exited = [process](const SimulatedMount& mount) { return mount.IsPredecessor(*process); };
+      if (std::ranges::none_of(mounts_, has_exited)) process->Resume();
+    }
   }
 
   void InjectFault() {
@@ -146,6 +163,8 @@ class MountSimulation {
   World world_;
   Random& random_ = world_.GetRandom();
   const MountScenario scenario_;
+  const bool has_takeovers_;
+  uint64_t takeover_count_ = 0;
   SimulatedKernel kernel_{world_};
   std::vector<Process*> meta_nodes_;
   std::deque<SimulatedMount> mounts_;
@@ -157,8 +176,8 @@ class MountSimulation {
 }  // namespace
 
 // The fibers of the mounts cannot be unwound, so the simulation lasts until the process ends.
-MountStatistics RunMountSimulation(uint64_t seed, bool splits_directories) {
-  static auto* const simulation = new MountSimulation(seed, splits_directories);
+MountStatistics RunMountSimulation(uint64_t seed, bool splits_directories, bool has_takeovers) {
+  static auto* const simulation = new MountSimulation(seed, splits_directories, has_takeovers);
   return simulation->Run();
 }
 

@@ -15,6 +15,7 @@ from support.processes import get_cpu_seconds, has_exited, is_stopped, send_sign
 from support.waiting import start_call, wait_until
 
 # The garbage collector's deadline in the documentation.
+TAKEOVER_ATTEMPT_COUNT = 3
 COLLECTION_TIMEOUT = 60
 CRASH_PATTERN = re.compile(r"\[critical\]|check failed: |Sanitizer:|runtime error: |terminate called")
 # The tests' own processes keep CAP_SYS_PTRACE, so a mount without it may not trace them.
@@ -115,6 +116,21 @@ class Cluster:
         self.run_firn(*arguments, launcher=self._get_launcher(), **subprocess_options)
         self.expected_down.discard(process.name)
         return self.get_process(process.name)
+
+    def run_takeover(self, *arguments):
+        """Repeats the command after "retry later", as for a new process that gets no CPU for a second."""
+        for _ in range(TAKEOVER_ATTEMPT_COUNT):
+            result = self.run_firn(*arguments, check=False, launcher=self._get_launcher())
+            if result.returncode != os.EX_TEMPFAIL:
+                break
+        assert result.returncode == 0, result.stderr
+
+    def restart(self, process):
+        self.run_takeover("cluster", "restart", "--dir", self.directory, process.name)
+        return self.get_process(process.name)
+
+    def reload_mount(self, mount_point):
+        self.run_takeover("mount", "--reload", mount_point)
 
     def kill(self, *processes):
         for process in processes:
