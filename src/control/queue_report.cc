@@ -187,12 +187,17 @@ class QueueReport {
     entry.mutable_status()->clear_name_hint();
     // The hint follows renames, also those by other users into directories that the caller cannot list.
     const bool may_see_name = directory.is_listable || co_await IsOwner(entry.status().fid());
-    if (directory.path && may_see_name) {
-      const Result<InodeInfo> inode = co_await client_.LookupForTraversal(superuser_, hint.parent(), hint.name());
-      if (inode.ok() && inode->attributes.fid() == entry.status().fid()) entry.set_path(*directory.path + hint.name());
-    }
+    if (directory.path && may_see_name && co_await IsCurrentName(hint, entry.status().fid()))
+      entry.set_path(*directory.path + hint.name());
     if (!is_own && entry.path().empty()) co_return std::nullopt;
     co_return entry;
+  }
+
+  // The file's shard has confirmed most names. A lookup of each would fill the mount's cache and take a lease.
+  Task<bool> IsCurrentName(const pb::HsmFile& hint, Fid fid) {
+    if (hint.fid() == fid) co_return true;
+    const Result<InodeInfo> inode = co_await client_.LookupForTraversal(superuser_, hint.parent(), hint.name());
+    co_return inode.ok() && inode->attributes.fid() == fid;
   }
 
   Task<bool> IsOwner(Fid fid) {

@@ -1,6 +1,7 @@
 #include "meta/coordinator/file_status.h"
 
 #include "meta/batch_size.h"
+#include "meta/state/partitions.h"
 #include "meta/state/pins.h"
 #include "meta/state/policy_index.h"
 
@@ -87,10 +88,16 @@ Task<Result<pb::GetHsmStatusResponse>> GetHsmStatus(LeaderContext& context, cons
 Task<Result<pb::ListActionsResponse>> ListActions(LeaderContext& context, const ActionIndex& index,
                                                   const pb::ListActionsRequest& request) {
   FIRN_CO_RETURN_IF_ERROR(co_await context.ConfirmLeadership());
+  const ShardState& state = context.GetState();
   pb::ListActionsResponse response;
   std::optional<pb::QueueCursor> cursor = request.after();
-  for (const Fid fid : index.ListActions(request.section(), cursor, kActionsPerPage, kSearchedActionsPerPage))
-    *response.add_files() = DescribeFile(context.GetState(), index, fid);
+  for (const Fid fid : index.ListActions(request.section(), cursor, kActionsPerPage, kSearchedActionsPerPage)) {
+    pb::HsmFile& hint = *(*response.add_files() = DescribeFile(state, index, fid)).mutable_name_hint();
+    const Fid owner = hint.parent() == 0 ? 0 : FindLocalOwner(state, hint.parent(), hint.name());
+    const bool is_current =
+        owner != 0 && state.GetEntry(owner, hint.name()).value_or(pb::DirectoryEntry()).fid() == fid;
+    hint.set_fid(is_current ? fid : 0);
+  }
   if (cursor) *response.mutable_cursor() = *cursor;
   co_return response;
 }

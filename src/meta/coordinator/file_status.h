@@ -13,7 +13,7 @@ pb::HsmFileStatus DescribeInode(const ShardState& state, const ActionIndex& inde
 Task<Result<pb::GetHsmStatusResponse>> GetHsmStatus(LeaderContext& context, const ActionIndex& index,
                                                     const pb::GetHsmStatusRequest& request);
 
-// `index` must have all actions.
+// `index` must have all actions. Sets name_hint.fid if this shard has that name, and it is still the file's.
 Task<Result<pb::ListActionsResponse>> ListActions(LeaderContext& context, const ActionIndex& index,
                                                   const pb::ListActionsRequest& request);
 
