@@ -4,6 +4,9 @@
 
 #include <algorithm>
 
+#include <google/protobuf/io/coded_stream.h>
+#include <google/protobuf/io/zero_copy_stream_impl_lite.h>
+
 #include "common/permissions.h"
 #include "meta/hsm/transitions.h"
 #include "meta/state/history.h"
@@ -17,8 +20,16 @@ bool HasExpired(const ShardState& state, const pb::StageRecord& record) {
   return record.end_ms() <= ToEpochMilliseconds(state.entry_time());
 }
 
+// By default a map is serialized in an order that differs between processes, and replicas must store the same bytes.
 void PutRecord(ShardState& state, const pb::StageRecord& record) {
-  state.Put(MakeStageRecordKey(record.key().uid(), record.key().name()), record.SerializeAsString());
+  std::string value;
+  {
+    google::protobuf::io::StringOutputStream stream(&value);
+    google::protobuf::io::CodedOutputStream output(&stream);
+    output.SetSerializationDeterministic(true);
+    record.SerializeToCodedStream(&output);
+  }
+  state.Put(MakeStageRecordKey(record.key().uid(), record.key().name()), std::move(value));
 }
 
 ErrorCode BeginRequest(ShardState& state, pb::StageRecord record) {

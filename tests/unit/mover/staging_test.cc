@@ -8,6 +8,8 @@
 #include "common/versions.h"
 #include "control/stage_creator.h"
 #include "control/stage_requests.h"
+#include "meta/membership/replica_host.h"
+#include "meta/state/keys.h"
 #include "unit/mover/hsm_cluster.h"
 
 namespace firn::mover {
@@ -16,7 +18,10 @@ namespace {
 constexpr uint64_t kFileSize = 16 * kKiB;
 constexpr size_t kUserFileLimit = 16;
 constexpr size_t kTotalFileLimit = 2 * kUserFileLimit;
-constexpr Duration kSettlingTime = kStageCreationTimeout + 10s;
+constexpr Duration kShortLifetime = 10s;
+constexpr Duration kMaxMessageDelay = 2s;
+// A new leader of the registry restarts the timeout, as when the leadership returns after a fault.
+constexpr Duration kMaxAbandonmentTime = 2 * kStageCreationTimeout + 10s;
 constexpr uint32_t kAlice = 1001;
 constexpr uint32_t kBob = 1002;
 
@@ -246,7 +251,7 @@ class SeededStagingTest : public StagingTest, public testing::WithParamInterface
         ModelRequest request{.expires = random.Draw(0.15)};
         for (uint64_t count = random.GetBelow(kUserFileLimit); count > 0; --count)
           request.fids.insert(random.Choose(files).first);
-        steps.push_back({name, request, StartCreation(name, request.fids, request.expires ? 10s : 24h)});
+        steps.push_back({name, request, StartCreation(name, request.fids, request.expires ? kShortLifetime : 24h)});
       }
     }
     return steps;
@@ -254,8 +259,10 @@ class SeededStagingTest : public StagingTest, public testing::WithParamInterface
 
   void InjectFaults(std::vector<Step>& steps) {
     sim::Random& random = world.GetRandom();
-    world.GetFabric().GetConditions() = {
-        .loss_probability = 0.01, .duplication_probability = 0.05, .delay_probability = 0.02, .max_delay = 2s};
+    world.GetFabric().GetConditions() = {.loss_probability = 0.01,
+                                         .duplication_probability = 0.05,
+                                         .delay_probability = 0.02,
+                                         .max_delay = kMaxMessageDelay};
     sim::Process& meta = *random.Choose(meta_nodes);
     for (int index = 0; index < 6; ++index) {
       world.RunFor(random.GetDuration(0ms, random.ChooseOneOf<Duration>({5ms, 100ms, 700ms})));
@@ -276,6 +283,37 @@ class SeededStagingTest : public StagingTest, public testing::WithParamInterface
     if (world.GetRandom().Draw(0.5)) return WriteFile(file.fid(), 0, "changed");
     ASSERT_TRUE(world.Run(client->Unlink(caller, file.parent(), file.name())).ok());
     files.erase(file.fid());
+  }
+
+  // Until the requests of dead mounts and those with kShortLifetime have ended, and the shards have noticed that.
+  void WaitUntilSettled() {
+    const TimePoint deadline = world.GetNow() + kMaxAbandonmentTime;
+    world.RunFor(2 * kMaxMessageDelay);
+    while (true) {
+      const Result<pb::ListStagesResponse> page = world.Run(
+          client->GetRouter().Call(kStageRegistryShard, methods::kListStages, {}, GetNow() + kRequestTimeout));
+      if (std::ranges::all_of(page->records(), &pb::StageRecord::is_committed)) break;
+      ASSERT_LT(world.GetNow(), deadline);
+      world.RunFor(1s);
+    }
+    world.RunFor(kShortLifetime);
+  }
+
+  // All replicas store the same bytes, and no record of a request that has ended.
+  void CheckReplicas() {
+    const auto read_records = [](sim::Process* node, ShardId shard, meta::Table table) {
+      const sim::MemoryStore::Entries& entries = node->GetDisk().FindStore(meta::GetStorePath(shard))->GetEntries();
+      const std::string prefix = meta::MakeKey(table);
+      return sim::MemoryStore::Entries(entries.lower_bound(prefix), entries.lower_bound(meta::GetPrefixEnd(prefix)));
+    };
+    EXPECT_EQ(read_records(meta_nodes[0], kStageRegistryShard, meta::Table::kStage).size(), model.size());
+    for (ShardId shard = kFirstShard; shard < kFirstShard + kShardCount; ++shard) {
+      EXPECT_LE(read_records(meta_nodes[0], shard, meta::Table::kStageShare).size(), model.size());
+      for (const meta::Table table : {meta::Table::kStage, meta::Table::kStageShare, meta::Table::kStageFile}) {
+        for (sim::Process* node : meta_nodes)
+          EXPECT_EQ(read_records(node, shard, table), read_records(meta_nodes[0], shard, table));
+      }
+    }
   }
 
   // A command without a definite result has taken effect wholly or not at all.
@@ -338,11 +376,12 @@ TEST_P(SeededStagingTest, RequestsAgreeWithTheModel) {
       return std::ranges::all_of(steps,
                                  [](const Step& step) { return step.is_killed || step.command.outcome->has_value(); });
     }));
-    world.RunFor(kSettlingTime);
+    WaitUntilSettled();
     for (const Step& step : steps) {
       UpdateModel(step);
       if (step.command.process->IsRunning()) step.command.process->Kill();
     }
+    CheckReplicas();
     CheckAgainstModel();
   }
   EXPECT_GT(created_count, 0);
