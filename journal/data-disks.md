@@ -71,3 +71,17 @@ capacity under its old share would halve the tier for a second, and release file
 
 - 60 unequal disks, 9% full: the fullest had 1.18 times the mean when a write went to the disk that was emptiest before it. The
   choice now counts the write itself, as the table does.
+- By review: a disk that takes writes and fails all reads was never reported, and got the repairs of its own chunks. A bad chunk now
+  starts a probe that is read back, which tells such a disk from one with a bad sector.
+- The system test first waited 90 s for a hang that never came. After a few large chunks, a disk gets no small ones until the others have caught up.
+
+## With real processes
+
+One run with three nodes of 60 directories each:
+
+| | |
+| --- | --- |
+| Sockets of a mount after writing 512 MiB | 30; 180 processes had taken 1,332 for 1 GiB |
+| A node's threads | 179 in the first 10 s, when it lists all disks at once; then 28, and 31 after that write |
+| An idle node | 47 MB resident, and 2.4% of a core |
+| `fsfreeze` of an ext4 loop image | Failed and repaired within 28 s; active again, and empty, 6 s after the thaw |

@@ -19,6 +19,8 @@ using Request = pb::ChangeDiskRequest;
 
 constexpr Duration kListTimeout = 3s;
 constexpr Duration kPollInterval = 500ms;
+// A drain lowers the node's share, which frees space once the placement has followed.
+constexpr int kMaxFullPollCount = 20;
 
 struct DiskArguments {
   ClusterFiles files;
@@ -93,7 +95,7 @@ const pb::DiskStatus* FindDisk(const pb::DiskList& list, const std::string& path
 
 // Outlasts a restart of the node.
 Result<pb::DiskList> WaitForDrain(ClusterOperator& cluster, NodeId node, const std::string& path) {
-  for (;; std::this_thread::sleep_for(kPollInterval)) {
+  for (int full_count = 0;; std::this_thread::sleep_for(kPollInterval)) {
     const Result<pb::DiskList> list =
         cluster.Run(CallNode(cluster.GetNetwork(), {node}, methods::kListDisks, {}, kListTimeout));
     if (!list.ok()) continue;
@@ -101,7 +103,10 @@ Result<pb::DiskList> WaitForDrain(ClusterOperator& cluster, NodeId node, const s
     if (disk == nullptr || disk->state() == "drained") return list;
     if (disk->state() != "draining") return Status(pb::CANCELED, "the drain was undone");
     const auto has_space = [](const pb::DiskStatus& other) { return other.state() == "active"; };
-    if (std::ranges::none_of(list->disks(), has_space)) {
+    const bool is_full = std::ranges::none_of(list->disks(), has_space) && cluster.FetchLatestMap().ok() &&
+                         cluster.GetMap()->chunk_placements_size() == 1;
+    full_count = is_full ? full_count + 1 : 0;
+    if (full_count == kMaxFullPollCount) {
       return Status(pb::NO_SPACE, fmt::format("{} still has {} chunks, and no other disk of the node has space; the "
                                               "drain goes on once one has",
                                               path, disk->chunk_count()));

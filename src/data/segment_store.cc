@@ -150,7 +150,8 @@ Task<Status> SegmentStore::Write(std::vector<ChunkWrite> writes) {
 }
 
 Task<Status> SegmentStore::WriteProbe() {
-  if (is_open_) co_return co_await writer_.WriteProbe();
+  if (write_monitor_.IsFailing()) files_.CloseAll();  // So that the disk can be unmounted.
+  if (is_open_) co_return co_await writer_.WriteProbe(/*reads_back=*/HasOtherDisks());
   co_return Status();  // The failure of an absent disk is known without this.
 }
 
@@ -180,6 +181,8 @@ bool SegmentStore::MarkBad(const ChunkId& id, const pb::ChunkRecord& failed_reco
   if (!record->is_bad() && is_open_) {
     spdlog::warn("the copy of chunk {} is bad: {}", FormatChunkId(id), cause.ToString());
     ++bad_chunk_count_;
+    // If the whole disk is bad, the repair must not write to it again.
+    if (HasOtherDisks()) write_monitor_.RequestProbe();
     record->set_is_bad(true);
     index_.PutChunks({{id, *record}});
   }

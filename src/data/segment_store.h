@@ -59,6 +59,7 @@ class SegmentStore {
   void ScheduleMaintenance();
 
  private:
+  bool HasOtherDisks() const { return index_.GetDisks().size() > 1; }
   Task<Status> WriteProbe();
   Task<Status> ReplayAndSeal(SegmentId segment);
   Task<Status> ReplaySegment(SegmentId segment);

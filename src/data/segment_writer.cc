@@ -33,9 +33,14 @@ Task<Status> SegmentWriter::Write(std::vector<ChunkWrite> writes) {
   co_return Status();
 }
 
-Task<Status> SegmentWriter::WriteProbe() {
+Task<Status> SegmentWriter::WriteProbe(bool reads_back) {
   const SegmentId segment = index_.AllocateSegment(disk_);
-  const Status status = co_await WriteOwnSegment(segment, std::string(1, '\0'), std::string(kProbeSize, '\0'));
+  const std::string content(kProbeSize, '\0');
+  Status status = co_await WriteOwnSegment(segment, std::string(1, '\0'), content);
+  if (status.ok() && reads_back) {
+    const Result<std::string> stored = co_await files_.Read(GetFileNumber(segment), 1, kProbeSize, ReadSource::kMedium);
+    status = !stored.ok() || *stored == content ? stored.status() : Status(pb::CORRUPTED, "a test write has changed");
+  }
   index_.SealSegment(segment);
   co_return status;
 }

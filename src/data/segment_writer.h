@@ -30,8 +30,8 @@ class SegmentWriter {
   // Always writes, even a chunk that is present: an earlier copy may be bad.
   Task<Status> Write(std::vector<ChunkWrite> writes);
 
-  // Creates and syncs a segment without chunks, which is then reclaimed.
-  Task<Status> WriteProbe();
+  // Creates and syncs a segment without chunks, which is then reclaimed. `reads_back` also verifies it on the medium.
+  Task<Status> WriteProbe(bool reads_back);
 
   // Seals `segment` if it is the shared one and no write is in progress. Returns whether it is sealed.
   bool TrySeal(SegmentId segment);

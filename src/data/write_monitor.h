@@ -2,6 +2,7 @@
 
 #include <optional>
 #include <string>
+#include <utility>
 
 #include "common/function.h"
 #include "common/result.h"
@@ -25,6 +26,12 @@ class WriteMonitor {
     if (probes_.GetTaskCount() == 0) probes_.Spawn(RunProbes());
   }
 
+  // For a sign of trouble that is not a failed write.
+  void RequestProbe() {
+    is_probe_requested_ = true;
+    if (probes_.GetTaskCount() == 0) probes_.Spawn(RunProbes());
+  }
+
   // For how long all writes have failed.
   Duration GetFailureDuration() const { return failure_start_time_ ? GetNow() - *failure_start_time_ : 0s; }
 
@@ -38,7 +45,7 @@ class WriteMonitor {
   Task<> RunProbes() {
     while (true) {
       co_await Sleep(kProbeInterval);
-      if (!failure_start_time_) co_return;
+      if (!std::exchange(is_probe_requested_, false) && !failure_start_time_) co_return;
       RecordResult(co_await probe_());
     }
   }
@@ -47,6 +54,7 @@ class WriteMonitor {
   std::optional<TimePoint> failure_start_time_;
   std::string last_error_;
   uint64_t failure_count_ = 0;
+  bool is_probe_requested_ = false;
   TaskScope probes_;
 };
 

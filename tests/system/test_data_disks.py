@@ -93,6 +93,13 @@ def test_one_process_serves_sixty_disks(cluster):
     assert_files(cluster, contents)
     cluster.assert_fsck_passes()
 
+    run_disk_command(cluster, "drain", "--wait", "data-0", "disk7")
+    run_disk_command(cluster, "remove", "data-0", "disk7")
+    cluster.restart_all(data_disks=61)
+    assert set(list_disks(cluster)) == {f"disk{index}" for index in range(61)} - {"disk7"}
+    refusal = cluster.run_firn("cluster", "up", "--dir", cluster.directory, "--data-disks", 2, check=False)
+    assert (refusal.returncode, "firn disk drain" in refusal.stderr) == (2, True)
+
 
 @pytest.mark.load
 @pytest.mark.timeout(400)

@@ -59,14 +59,15 @@ std::string MakeAbsolute(const std::string& path) {
 // All servers and mounts share this machine's cores. A thread with several shards sleeps less and batches more.
 uint32_t GetDefaultMetaThreadCount() { return std::max(std::thread::hardware_concurrency() / kCoresPerMetaThread, 1U); }
 
+// Adds only those after the last that `node` lists, so that one which `firn disk` has removed stays removed.
 Status AddDisks(uint32_t count, NodeConfig& node) {
-  if (node.disks.size() > count) {
-    return {pb::INVALID_ARGUMENT, fmt::format("--data-disks {}: {} has {} disks; use `firn disk drain` and `remove`",
-                                              count, node.name, node.disks.size())};
+  const std::vector<std::string> paths = ListLocalDisks(count + 1);
+  const auto last_listed = std::find_first_of(paths.rbegin(), paths.rend(), node.disks.begin(), node.disks.end());
+  if (last_listed == paths.rbegin()) {
+    return {pb::INVALID_ARGUMENT, fmt::format("--data-disks {}: {} has {}; use `firn disk drain` and `remove`", count,
+                                              node.name, paths.back())};
   }
-  for (const std::string& path : ListLocalDisks(count)) {
-    if (node.disks.size() < count && std::ranges::count(node.disks, path) == 0) node.disks.push_back(path);
-  }
+  node.disks.insert(node.disks.end(), last_listed.base(), paths.end() - 1);
   return {};
 }
 

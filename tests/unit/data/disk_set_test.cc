@@ -179,6 +179,18 @@ TEST_F(DiskSetTest, DiskThatFailsWritesIsRepairedElsewhereAndUsedAgainOnceItWork
   EXPECT_EQ(GetDiskStatus(1).chunk_count(), 10);
 }
 
+TEST_F(DiskSetTest, DiskThatFailsOnlyReadsIsRepairedElsewhereButOneWithABadChunkStays) {
+  int corrupted_count = 0;
+  for (int index = 0; index < 4; ++index)
+    corrupted_count += CorruptStoredBytes(GetDisk(index), MakeContent(1, kChunkSize));
+  ASSERT_EQ(corrupted_count, 1);
+  world.RunFor(2min);
+  EXPECT_EQ(GetNodeStatus(*nodes[0]).chunks_repaired(), 1);
+  GetDisk(1).GetConditions().read_error_probability = 1;
+  world.RunFor(2min);
+  ExpectRepairedWithout(1);
+}
+
 TEST_F(DiskSetTest, HangingDiskDelaysNoOtherAndIsRepairedElsewhere) {
   GetDisk(2).GetConditions().latency = 10min;
   world.RunFor(2s);
