@@ -156,7 +156,7 @@ Result<pb::DiskList> ClusterOperator::ChangeDisk(NodeId node, const pb::ChangeDi
   }
   const Result<Network*> network = GetPrivilegedNetwork();
   FIRN_RETURN_IF_ERROR(network);
-  const Result<pb::DiskList> list = Run(CallNode(**network, {node}, methods::kChangeDisk, request, kRequestTimeout));
+  Result<pb::DiskList> list = Run(CallNode(**network, {node}, methods::kChangeDisk, request, kRequestTimeout));
   if (!list.ok() || !edits_file) return list;
   FIRN_RETURN_IF_ERROR(
       EditConfigFile([&](std::string text) { return SetDiskListed(std::move(text), node, request.path(), is_added); }));

@@ -32,7 +32,7 @@ struct DiskArguments {
 };
 
 Result<NodeId> FindDataNode(const ClusterOperator& cluster, const std::string& name) {
-  const Result<NodeId> node = cluster.FindNodeId(name);
+  Result<NodeId> node = cluster.FindNodeId(name);
   if (!node.ok() || Contains(GetNodesWithRole(*cluster.GetMap(), kDataRole), *node)) return node;
   return Status(pb::INVALID_ARGUMENT, fmt::format("{} is not a data node of the cluster", name));
 }
@@ -96,7 +96,7 @@ const pb::DiskStatus* FindDisk(const pb::DiskList& list, const std::string& path
 // Outlasts a restart of the node.
 Result<pb::DiskList> WaitForDrain(ClusterOperator& cluster, NodeId node, const std::string& path) {
   for (int full_count = 0;; std::this_thread::sleep_for(kPollInterval)) {
-    const Result<pb::DiskList> list =
+    Result<pb::DiskList> list =
         cluster.Run(CallNode(cluster.GetNetwork(), {node}, methods::kListDisks, {}, kListTimeout));
     if (!list.ok()) continue;
     const pb::DiskStatus* disk = FindDisk(*list, path);

@@ -29,8 +29,8 @@ Task<> FaultInjector::UnmountDataDisk() {
   LogFault(swaps ? "unmounted and swapped disk" : "unmounted disk", *server);
   disk.Wipe();
   const absl::Cleanup undo = [&] {
-    disk.RestoreImage(swaps ? other.TakeImage() : std::move(image));
-    if (swaps) other.RestoreImage(std::move(image));
+    if (swaps) disk.RestoreImage(other.TakeImage());
+    (swaps ? other : disk).RestoreImage(std::move(image));
     if (server->IsRunning() && !server->IsPaused() && random_.Draw(0.3)) server->Restart();
   };
   if (server->IsRunning() && !server->IsPaused() && random_.Draw(0.3)) server->Restart();
