@@ -16,6 +16,7 @@ from pathlib import Path
 import pytest
 
 from support.cluster import Cluster
+from support.files import MIB
 from support.marks import requires_root
 from support.metrics import find_free_address, scrape_metrics
 from support.processes import has_exited
@@ -111,6 +112,8 @@ def test_process_with_fewer_rights_is_refused(shared_cluster: Cluster, run_firn_
         assert_fails(run_firn_as(OTHER_USER, "mount", "--reload", mount), 1, f"uid 0, and this one {OTHER_USER.uid}")
         launcher = ("setpriv", "--bounding-set=-sys_nice", "--inh-caps=-sys_nice")
         assert_fails(try_takeover(cluster, mount, launcher=launcher), 1, "which this one lacks")
+        launcher = ("unshare", "--pid", "--fork", "--mount-proc")
+        assert_fails(try_takeover(cluster, mount, launcher=launcher), 1, "another PID namespace")
 
 
 def test_process_that_cannot_reach_the_cluster_is_refused(cluster: Cluster) -> None:
@@ -139,6 +142,36 @@ def test_mount_goes_on_if_the_successor_fails(shared_cluster: Cluster, step: str
                 (cluster.mounts[0] / step).mkdir()
         wait_until(lambda: count_failures() > failure_count, "the end of the takeover")
     cluster.restart(cluster.get_process("mount-0"))
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGKILL])
+def test_busy_mount_goes_on_after_a_signal_to_the_successor(cluster: Cluster, signal_number: int) -> None:
+    def wait_for_message(message: str) -> None:
+        wait_until(lambda: message in cluster.read_logs()["mount-0"], message)
+
+    path = cluster.mounts[0] / "file"
+    with expect_no_change(cluster), cluster.pause(*cluster.list_processes("data")):
+        writer = cluster.spawn("dd", "if=/dev/zero", f"of={path}", "bs=1M", "count=1", "status=none")
+        wait_until(lambda: path.exists() and path.stat().st_size == MIB, "a buffered write")
+        command = ("mount", "--takeover", "--config", cluster.directory / "firn.toml", cluster.mounts[0])
+        successor = cluster.spawn(cluster.binary_directory / "firn", *command)
+        wait_for_message("and will be repeated")
+        successor.send_signal(signal_number)
+        assert successor.wait(CALL_TIMEOUT) == (75 if signal_number == signal.SIGINT else -signal_number)
+        wait_for_message("has closed the connection")
+    assert writer.wait(CALL_TIMEOUT) == 0
+
+
+@requires_root
+def test_mount_that_may_not_trace_is_reloaded_by_root(stopped_cluster: Cluster) -> None:
+    cluster = stopped_cluster
+    cluster.denies_tracing = True
+    cluster.start_all()
+    with (cluster.mounts[0] / "file").open("wb", buffering=0) as file:
+        cluster.denies_tracing = False
+        cluster.reload_mount(cluster.mounts[0])
+        file.write(b"content")
+    assert (cluster.mounts[1] / "file").read_bytes() == b"content"
 
 
 @contextlib.contextmanager

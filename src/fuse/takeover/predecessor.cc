@@ -1,5 +1,8 @@
 #include "fuse/takeover/predecessor.h"
 
+#include <poll.h>
+#include <unistd.h>
+
 #include <google/protobuf/io/zero_copy_stream_impl.h>
 
 #include "client/state_archive.h"
@@ -82,11 +85,18 @@ Task<Result<Predecessor>> Predecessor::Connect(const MountOptions& options, Netw
                         .root_node_id = response.root_node_id()};
 }
 
-Status Predecessor::TakeOver(Handover& handover) const {
-  socket.SetTimeout(kPauseTimeout);
+Status Predecessor::TakeOver(Handover& handover, int signal_descriptor) const {
+  std::array<pollfd, 2> events = {
+      {{.fd = signal_descriptor, .events = POLLIN}, {.fd = socket.GetDescriptor(), .events = POLLIN}}};
+  const auto check_signals = [&](Duration timeout) {
+    const int count = TEMP_FAILURE_RETRY(poll(events.data(), events.size(), static_cast<int>(ToMilliseconds(timeout))));
+    if (events[0].revents != 0) return Status(pb::UNAVAILABLE, "a signal has ended this process first");
+    return count == 0 && timeout > 0s ? socket.MakeError(EAGAIN) : Status();
+  };
   FIRN_RETURN_IF_ERROR(socket.SendStep());
+  FIRN_RETURN_IF_ERROR(check_signals(kPauseTimeout));
   FIRN_RETURN_IF_ERROR(socket.ReceiveStep());
-  google::protobuf::io::FileInputStream stream(socket.GetDescriptor());
+  google::protobuf::io::FileInputStream stream(socket.GetDescriptor(), TakeoverSocket::kBufferSize);
   google::protobuf::io::CodedInputStream input(&stream);
   StateArchive archive(input, version);
   handover.Transfer(archive);
@@ -94,6 +104,7 @@ Status Predecessor::TakeOver(Handover& handover) const {
     return {pb::UNAVAILABLE, fmt::format("the state from process {} is incomplete, or is not of handover version {}",
                                          socket.GetPeer().pid, version)};
   }
+  FIRN_RETURN_IF_ERROR(check_signals(0s));
   FIRN_RETURN_IF_ERROR(socket.SendStep());
   // The mount may now exit at any time, so this process must not give up.
   socket.SetTimeout(Duration::zero());

@@ -13,8 +13,8 @@ struct Predecessor {
   static Task<Result<Predecessor>> Connect(const MountOptions& options, Network& network);
 
   // Blocks until `handover` has the mount's state and may resume. After a failure, the mount's process goes on, and the
-  // objects of `handover` must not be destroyed.
-  Status TakeOver(Handover& handover) const;
+  // objects of `handover` must not be destroyed. It fails if `signal_descriptor` becomes readable.
+  Status TakeOver(Handover& handover, int signal_descriptor) const;
 
   TakeoverSocket socket;
   dev_t device = 0;

@@ -20,19 +20,24 @@ constexpr Duration kPreparationTimeout = 10s;
 // No request is answered meanwhile.
 constexpr Duration kPausedTimeout = 1200ms;
 constexpr Duration kExitPollInterval = 20ms;
-constexpr int kStateBufferSize = 64 * kKiB;
 
-std::filesystem::path ReadNamespace(pid_t process, std::string_view name) {
-  std::error_code error;
-  return std::filesystem::read_symlink(fmt::format("/proc/{}/ns/{}", process, name), error);
+// Unlike the links in /proc/PID/ns, these files can be read without the right to trace the process.
+std::map<std::string_view, std::string> DescribeNamespaces(pid_t process) {
+  const std::string status = ReadProcFile(process, "status");
+  const size_t start = std::min(status.find("\nNSpid:"), status.size());
+  const std::string_view process_ids = std::string_view(status).substr(start, status.find('\n', start + 1) - start);
+  return {{"PID", std::to_string(std::ranges::count(process_ids, '\t'))},
+          {"time", ReadProcFile(process, "timens_offsets")},
+          {"user", ReadProcFile(process, "uid_map")}};
 }
 
 // A successor gets all that this process can do to the mount's callers, and needs their thread ids and its clock.
 Status CheckPeer(const ucred& peer) {
   if (peer.uid != geteuid())
     return {pb::NOT_PERMITTED, fmt::format("its process has uid {}, and this one {}", geteuid(), peer.uid)};
-  for (const std::string_view name : {"user", "pid", "time"}) {
-    if (ReadNamespace(peer.pid, name) != ReadNamespace(getpid(), name))
+  const auto peer_namespaces = DescribeNamespaces(peer.pid);
+  for (const auto& [name, description] : DescribeNamespaces(getpid())) {
+    if (peer_namespaces.at(name) != description)
       return {pb::NOT_PERMITTED, fmt::format("its process is in another {} namespace", name)};
   }
   const auto read_capabilities = [](pid_t process) {
@@ -42,6 +47,8 @@ Status CheckPeer(const ucred& peer) {
     return {pb::NOT_PERMITTED, fmt::format("its process has the capabilities {:#x}, which this one lacks", missing)};
   return {};
 }
+
+Task<> StoreOutcome(Task<Status> task, Future<Status> outcome) { outcome.Set(co_await task); }
 
 void SendRefusal(const TakeoverSocket& socket, const Status& error) {
   pb::TakeoverResponse response;
@@ -131,12 +138,18 @@ Task<Status> TakeoverService::RunTakeover(Socket socket, uint32_t version) {
   reader_.SetCacheEnabled(false);
   const absl::Cleanup enable_cache = [this] { reader_.SetCacheEnabled(true); };
   bool has_paused = false;
-  const Status error = co_await mount_.handover.RunWhilePaused([&] {
+  const auto hand_over = [&] {
     has_paused = true;
     const Status status = HandOver(*socket, version);
     DiscardClockReading();
     return status;
-  });
+  };
+  // The successor sends nothing meanwhile, so an event means that it has exited.
+  const Future<Status> outcome;
+  const DescriptorWatch watch(socket->GetDescriptor(), [&] { outcome.Set(socket->MakeError(0)); });
+  TaskScope pause;
+  pause.Spawn(StoreOutcome(mount_.handover.RunWhilePaused(hand_over), outcome));
+  const Status error = co_await outcome.Take();
   // Otherwise the successor may be reading the state.
   if (!has_paused) std::ignore = socket->SendStep(error);
   co_return error;
@@ -145,7 +158,7 @@ Task<Status> TakeoverService::RunTakeover(Socket socket, uint32_t version) {
 Status TakeoverService::HandOver(const TakeoverSocket& socket, uint32_t version) {
   socket.SetTimeout(kPausedTimeout);
   FIRN_RETURN_IF_ERROR(socket.SendStep());
-  google::protobuf::io::FileOutputStream stream(socket.GetDescriptor(), kStateBufferSize);
+  google::protobuf::io::FileOutputStream stream(socket.GetDescriptor(), TakeoverSocket::kBufferSize);
   {
     google::protobuf::io::CodedOutputStream output(&stream);
     StateArchive archive(output, version);

@@ -12,6 +12,9 @@ namespace firn {
 // One end of the connection that proto/takeover.proto describes. Its calls block.
 class TakeoverSocket {
  public:
+  // For the state, which can have hundreds of megabytes.
+  static constexpr int kBufferSize = 128 * 1024;
+
   // The socket of the mount with `device`, in the abstract namespace. It is non-blocking. Its name ends in a random
   // number, so that no other user can occupy it.
   static Result<UniqueDescriptor> Listen(dev_t device);
