@@ -38,7 +38,8 @@ class TreeQueryTest : public ClientTest {
     options.set_is_recursive(true);
     options.set_includes_directories(true);
     JobOutput job_output;
-    FileJob job({*second_.client, root_, options, job_output});
+    TaskScope cleanup_tasks;
+    FileJob job({*second_.client, root_, options, job_output, cleanup_tasks});
     pb::TargetBatch batch;
     batch.add_targets();
     job.AddTargets(kRootFid, batch);
