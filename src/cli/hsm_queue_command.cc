@@ -24,8 +24,8 @@ constexpr std::string_view kTotalFormat = "{:10} {:7} {:17} {:>10} {:>10} {:>8}\
 
 // By pb::QueueState.
 const std::vector<std::string>& GetStateNames() {
-  static const std::vector<std::string> kNames = {"running", "queued", "waiting_for_space"};
-  return kNames;
+  static const std::vector<std::string> names = {"running", "queued", "waiting_for_space"};
+  return names;
 }
 
 struct QueueArguments {

@@ -106,7 +106,7 @@ Status CheckName(const std::string& name) {
 }
 
 Result<Duration> ParseLifetime(const std::string& text) {
-  const Result<Duration> duration = ParseDuration(text);
+  Result<Duration> duration = ParseDuration(text);
   if (!duration.ok()) return Status(pb::INVALID_ARGUMENT, "--for: " + duration.status().message());
   if (*duration >= 1s && *duration <= kMaxPinDuration) return duration;
   return Status(pb::INVALID_ARGUMENT,

@@ -94,6 +94,7 @@ Task<Result<std::vector<pb::StageStatus>>> GetStageStatuses(ShardRouter& router,
       statuses_by_shard[shard].push_back(&statuses[index]);
   }
   std::vector<Task<Status>> calls;
+  calls.reserve(statuses_by_shard.size());
   for (auto& [shard, shard_statuses] : statuses_by_shard)
     calls.push_back(AddShares(router, shard, std::move(shard_statuses)));
   for (const Status& status : co_await WhenAll(std::move(calls))) FIRN_CO_RETURN_IF_ERROR(status);

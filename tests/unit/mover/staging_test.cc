@@ -222,6 +222,32 @@ TEST_F(StagingTest, CreationOutlastsItsTimeoutWhileItIsRenewed) {
   EXPECT_EQ(CountPinnedFiles(), 3);
 }
 
+TEST_F(StagingTest, LimitsOfOneUserDoNotAffectAnother) {
+  constexpr int kFileRequestLimit = 1024;
+  constexpr int kUserRequestLimit = 4096;
+  StartWithReleasedFiles(1);
+  const std::set<Fid> fids = SelectFiles(0, 1);
+  const Command command = StartMount();
+  const auto create_requests = [&](int begin, int end, const std::set<Fid>& staged_fids) {
+    std::vector<Outcome> outcomes;
+    for (int index = begin; index < end; ++index) {
+      outcomes.push_back(std::make_shared<std::optional<ErrorCode>>());
+      command.process->Spawn(
+          CreateRequest(*command.mount, {kAlice, std::to_string(index)}, staged_fids, 24h, outcomes.back()));
+    }
+    return std::ranges::count(outcomes, pb::OK, [this](const Outcome& outcome) { return WaitForOutcome(outcome); });
+  };
+  EXPECT_EQ(create_requests(0, kFileRequestLimit, fids), kFileRequestLimit);
+  EXPECT_EQ(Create({kAlice, "extra"}, fids), pb::TOO_MANY_LINKS);
+  EXPECT_EQ(create_requests(kFileRequestLimit, kUserRequestLimit + 1, {}), kUserRequestLimit - kFileRequestLimit);
+  EXPECT_EQ(Create({kBob, "last"}, fids), pb::OK);
+
+  pb::StageFilter filter;
+  filter.set_name("last");
+  EXPECT_EQ(world.Run(FindStage(client->GetRouter(), filter))->key().uid(), kBob);
+  EXPECT_EQ(WaitForRequest({kBob, "last"})->state(), pb::StageStatus::READY);
+}
+
 class SeededStagingTest : public StagingTest, public testing::WithParamInterface<uint64_t> {
  protected:
   struct ModelRequest {
