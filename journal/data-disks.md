@@ -85,3 +85,4 @@ One run with three nodes of 60 directories each:
 | A node's threads | 179 in the first 10 s, when it lists all disks at once; then 28, and 31 after that write |
 | An idle node | 47 MB resident, and 2.4% of a core |
 | `fsfreeze` of an ext4 loop image | Failed and repaired within 28 s; active again, and empty, 6 s after the thaw |
+| A node of 128 MiB added to three of 512 MiB, in another run | The capacity rose from 448 to 485 MiB, and no file was released |
