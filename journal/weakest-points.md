@@ -25,7 +25,7 @@ All are from reading, unless the row says otherwise.
 | Observed in an hour's audit of 3a323a2, and not analysed: `fstat` of a directory showed its own mount's `chmod` instead of another mount's concurrent one. A write to a file that still had its name gave `ESTALE`. So did an `open` of a name that was being replaced; `bug-retry-not-recognized.md` has two probable causes, both fixed. Five releases gave `EAGAIN` at one moment, perhaps by `bug-dead-session-across-failovers.md`. The first three did not recur in 557,735 calls under 30 faults. The memory of two metadata nodes, the archive nodes' threads and the number of directories grew beyond the audit's limits | `audit.md` |
 | Observed at full size, in one run each at a load average of 100: `rm -rf` of 200,000 files exceeded its test's 1,500 s; a failover under 3,000 clients failed 1,517 calls; `test_unlinked_files_leave_no_leases_and_no_memory` reached too few leases | |
 | An untraceable caller's `RWF_APPEND` is missed if a `stat` corrects the kernel's size just after the write has begun | |
-| Tests that failed on an overloaded machine, without a known cause: `test_calls_on_names_end_behind_each_holder_in_an_outage` and `test_writes_that_let_a_waiter_pass_are_stored_once`, in which queued appends got `ETIMEDOUT` | |
+| Tests that failed on an overloaded machine, without a known cause: `test_calls_on_names_end_behind_each_holder_in_an_outage` and `test_writes_that_let_a_waiter_pass_are_stored_once`, in which queued appends got `ETIMEDOUT`. The `mkdir` case of `test_permission_checks_under_a_lock_count_toward_its_queue` failed twice, and then passed 25 runs at load averages of 50 to 200; `bug-starved-holder-hides-queue.md` has a likely cause | |
 | A `chmod` behind five or more `fsync` calls that wait for another mount's buffer gives `EAGAIN`. A writer that is paused for 1.4 s beside such a call gets `ETIMEDOUT` at its close (observed) | |
 | A shard accepts the id of a removed chunk; only the client prevents such a commit. A file that is relinked constantly may never finish its project review | |
 | The `open` after a create can still fail for a squashed root. A cross-shard `unlink` returns before its quota is freed | |
