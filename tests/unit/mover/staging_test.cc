@@ -420,6 +420,11 @@ TEST_P(SeededStagingTest, ExactlyOneOfRacingRequestsGetsTheSpace) {
   constexpr size_t kRequestCount = 3;
   constexpr size_t kFileCount = kUserFileLimit - 4;
   StartWithReleasedFiles(kRequestCount * kFileCount);
+  // Each shard gets the requests' pins in another order, after all have passed their check.
+  world.GetFabric().SetDelayFunction([this](const sim::Message& message) {
+    const bool is_pin_call = message.method == methods::kAddStageFiles.id && message.response_status == nullptr;
+    return is_pin_call ? world.GetRandom().GetDuration(100ms, 400ms) : 0ms;
+  });
   std::vector<Command> commands;
   for (size_t index = 0; index < kRequestCount; ++index) {
     commands.push_back(StartCreation({kAlice, std::to_string(index)}, SelectFiles(index * kFileCount, kFileCount)));
