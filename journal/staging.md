@@ -57,6 +57,8 @@ A request first checks the budget without taking a pin, as `restore --dry-run` d
 request removes all its pins and starts again. The last of the racing requests to check therefore sees either free space or a winner. A request
 that is too large by itself takes no pin, and so disturbs nobody. The check reads no inode if the sum of the sizes fits.
 
+In the simulator, three requests that each fit alone had no winner in 97 of 300 seeds without the retry, and exactly one in all 300 with it.
+
 ## Restores end with their requests
 
 A restore that only staging requests have asked for carries a flag, which any other request or a reader clears. It is cancelled with the file's last
@@ -70,3 +72,33 @@ but take quadratic time. The leaders already index their actions by age, so they
 The order is running requests, blocked readers, restores, archives, and each is one pass over that index. A request that starts to run or gets
 a reader after the first two passes would be missed, so the later passes include those kinds, and the mount remembers the FIDs of the first two.
 Their number is bounded by the movers' claims and the waiting threads, not by the queue.
+
+The first version still looked up each name to confirm it, which filled the mount's cache: 130 MiB for 200,000 requests, and 49 MiB more for
+400,000. The file's shard now confirms a name that it has itself. That alone gave 8 MiB and 6 MiB, and 10 s instead of 24 s for the longer list.
+
+## Measured
+
+Single runs with 8 shards and stubs of 16 bytes, on a 32-core machine whose load average from other work was 170 to 330. The movers were paused until the last two rows.
+
+| Command | Files | Time | The mount's growth |
+| --- | --- | --- | --- |
+| `stage create -r`, 1,000 directories | 200,000 | 6.7 s | 21 MiB |
+| `stage create -r`, one split directory | 200,000 | 12.7 s | |
+| `hsm restore -r --pin`, the same directory | 200,000 | 20.7 s | |
+| `stage status` | 200,000 | 0.03 s | |
+| `stage release`, which cancels each restore | 200,000 | 2.4 s | |
+| `hsm queue --json` | 400,000 | 10.0 s | 6 MiB |
+| `hsm queue --summary` | 400,000 | 6.8 s | 0 |
+| `stage wait` | 200,000 | 8.6 s | |
+| `stage release`, resident files | 200,000 | 1.4 s | |
+
+The effect on the main job has not been measured, and the Slurm recipe has run only against stand-ins for Slurm's commands.
+
+## Wrong guesses
+
+- The record has a protobuf map, whose serialized order differs between processes. So the replicas of the first shard stored different bytes, and the
+  state check put deletions on hold. All tests passed. It showed only because a failing seed did not reproduce. The record is now serialized
+  deterministically, and the model test compares the replicas, which fails in 12 of 12 seeds without that.
+- The first test of the race passed without the retry, too. The first request's begin got a log sync of its own, and so it finished before the others
+  reached a shard. The test now delays each batch of pins.
+- The model allowed a dead mount's request 25 s. A new leader restarts the timeout, and the leadership returns to its preferred node 30 s after a fault.
