@@ -7,6 +7,7 @@
 #include "archive/copy_repairer.h"
 #include "archive/drive_service.h"
 #include "archive/evacuation.h"
+#include "archive/inventory_comparer.h"
 #include "archive/object_scan.h"
 #include "archive/simulated/simulated_library.h"
 #include "archive/sole_copy_tracker.h"
@@ -19,7 +20,6 @@
 #include "cluster/placement.h"
 #include "common/retry_delays.h"
 #include "storage/quarantine.h"
-#include "storage/scan_pacer.h"
 #include "storage/shard_calls.h"
 
 namespace firn {
@@ -181,7 +181,8 @@ class ArchiveServer final : public Service {
     status.set_pending_repairs(repairer_.GetPendingCount());
     status.set_lost_copies(repairer_.GetLostCount());
     status.set_is_reconciling(!unreconciled_shards_.empty() || has_dropped_repairs_ ||
-                              (HasSeveralNodes() && !single_node_shards_.empty()));
+                              comparer_.HasCorrectedDigests() || (HasSeveralNodes() && !single_node_shards_.empty()));
+    status.set_inventory_records_read(comparer_.GetRecordCount());
     status.set_quarantined_copies(quarantine_.GetItemCount());
     status.set_copies_repaired(repairer_.GetRepairedCount());
     status.set_bad_copies_found(store_->GetBadCopyCount());
@@ -241,9 +242,8 @@ class ArchiveServer final : public Service {
       const uint64_t restart_count = history_.GetRestartCount(shard);
       const bool had_several_nodes = HasSeveralNodes();
       const uint64_t placement_version = router_.GetMap().archive_placement_version();
-      const Status status = co_await CheckStoredCopies(shard);
+      const Status status = co_await comparer_.CompareShard(shard);
       if (!status.ok()) spdlog::error("cannot check the stored copies of shard {}: {}", shard, status.ToString());
-      co_await FindMissingCopies(shard);
       co_await ExpireMarks(shard);
       const Duration busy_time = GetNow() - start;
       sole_copies_.FinishScan(shard, start);
@@ -256,8 +256,12 @@ class ArchiveServer final : public Service {
       if (!status.ok()) interval = kFirstReconciliationInterval;
       co_await WaitForNextComparison(shard, restart_count, placement_version, kReconciliationPauseFactor * busy_time,
                                      interval);
-      if (history_.GetRestartCount(shard) != restart_count) unreconciled_shards_.insert(shard);
+      if (NeedsNewComparison(shard, restart_count)) unreconciled_shards_.insert(shard);
     }
+  }
+
+  bool NeedsNewComparison(ShardId shard, uint64_t restart_count) {
+    return history_.GetRestartCount(shard) != restart_count || comparer_.HasCorrectedDigest(shard);
   }
 
   bool HasSeveralNodes() { return router_.GetMap().archive_nodes_size() > 1; }
@@ -275,7 +279,7 @@ class ArchiveServer final : public Service {
   Task<> WaitForNextComparison(ShardId shard, uint64_t restart_count, uint64_t placement_version, Duration min_pause,
                                Duration& interval) {
     const TimePoint start_time = GetNow();
-    while (history_.GetRestartCount(shard) == restart_count) {
+    while (!NeedsNewComparison(shard, restart_count)) {
       if (HasSeveralNodes() && single_node_shards_.contains(shard)) {
         interval = kMapPropagationDelay;
         co_return co_await history_.WaitForRestart(shard, restart_count, GetNow() + kMapPropagationDelay);
@@ -288,43 +292,8 @@ class ArchiveServer final : public Service {
     }
   }
 
-  // Listing also finds the copies whose volume files are missing or truncated. An inventory deletes nothing,
-  // because only a purge record proves that a copy is not needed.
-  Task<Status> CheckStoredCopies(ShardId shard) {
-    for (ObjectId cursor{.fid = MakeFid(shard, 0)};;) {
-      const Result<pb::ListCopiesResponse> page = co_await store_->ListCopies(cursor);
-      FIRN_CO_RETURN_IF_ERROR(page);
-      std::vector<ObjectId> ids;
-      for (const pb::ListCopiesResponse::Copy& copy : page->copies()) {
-        if (GetShard(copy.id().fid()) == shard) ids.push_back(ObjectId::FromProto(copy.id()));
-      }
-      if (ids.empty()) co_return Status();
-      quarantine_.Add(co_await FindUnnamedCopies(shard, ids));
-      co_await pacer_.ThrottleScan(std::ssize(ids));
-      if (page->is_last_page() || std::cmp_less(ids.size(), page->copies_size())) co_return Status();
-      cursor = ids.back();
-    }
-  }
-
-  // Returns the stored copies among `ids` that the shard does not name, and releases the others from the quarantine.
-  Task<std::vector<ObjectId>> FindUnnamedCopies(ShardId shard, const std::vector<ObjectId>& ids) {
-    pb::CheckObjectsRequest request;
-    for (const ObjectId& id : ids) *request.add_objects() = id.ToProto();
-    const pb::CheckObjectsResponse response =
-        co_await CallUntilConfirmed(router_, history_, shard, methods::kCheckObjects, request);
-    std::vector<ObjectId> unnamed_ids;
-    std::vector<ObjectId> other_ids;
-    for (size_t index = 0; index < ids.size(); ++index) {
-      const bool is_unnamed =
-          GetVerdict(response, index) == pb::VERDICT_GARBAGE && store_->GetCatalog().FindCopy(ids[index]);
-      (is_unnamed ? unnamed_ids : other_ids).push_back(ids[index]);
-    }
-    quarantine_.Release(other_ids);
-    co_return unnamed_ids;
-  }
-
   Task<> PurgeExpiredCopies(ShardId shard, std::vector<ObjectId> ids) {
-    ids = co_await FindUnnamedCopies(shard, ids);
+    ids = co_await comparer_.FindUnnamedCopies(shard, ids);
     if (ids.empty()) co_return;
     spdlog::warn("purging {} copies of shard {} whose quarantine has ended", ids.size(), shard);
     if (const Status status = co_await PurgeCopies(shard, std::move(ids)); !status.ok()) {
@@ -340,19 +309,9 @@ class ArchiveServer final : public Service {
       co_await Sleep(kFirstReconciliationInterval);
       dropped_count = repairer_.GetDroppedCount();
       for (ShardId shard = kFirstShard; shard <= router_.GetMap().open_shard_count(); ++shard)
-        co_await FindMissingCopies(shard);
+        std::ignore = co_await comparer_.CompareShard(shard);
       has_dropped_repairs_ = false;
     }
-  }
-
-  Task<> FindMissingCopies(ShardId shard) {
-    return ScanObjects(router_, shard, [this](const pb::ListObjectsResponse& page) { return CheckObjects(page); });
-  }
-
-  Task<> CheckObjects(const pb::ListObjectsResponse& page) {
-    for (const pb::ArchiveObject& object : page.objects()) repairer_.CheckObject(object);
-    co_await pacer_.ThrottleScan(page.scanned_count());
-    co_await repairer_.WaitForCapacity();
   }
 
   Task<Status> CopyMarks(NodeId source) {
@@ -391,7 +350,7 @@ class ArchiveServer final : public Service {
         RemoveUndeleteMarks(store, expired_fids);
         spdlog::info("removed {} undelete marks of shard {}, whose objects are purged", expired_fids.size(), shard);
       }
-      co_await pacer_.ThrottleScan(page->marks_size());
+      co_await comparer_.ThrottleScan(page->marks_size());
     }
   }
 
@@ -419,13 +378,13 @@ class ArchiveServer final : public Service {
   VolumeRepacker repacker_;
   VolumeScrubber scrubber_;
   VolumeWatcher watcher_;
+  InventoryComparer comparer_{*store_, router_, history_, quarantine_, repairer_, sole_copies_, watcher_};
   std::optional<VolumeUploader> uploader_;
   std::set<ShardId> unreconciled_shards_;  // No comparison with their present history has been completed.
   std::set<ShardId> single_node_shards_;   // Their last comparison began while the cluster had one archive node.
   bool has_dropped_repairs_ = false;
   Evacuator evacuator_;
   MapFollower map_follower_;
-  ScanPacer pacer_{kScannedRecordsPerSecond};
   DiskSpace space_;
   Notifier space_requested_;
   TaskScope tasks_;

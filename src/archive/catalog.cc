@@ -3,12 +3,16 @@
 #include <algorithm>
 #include <limits>
 
+#include "archive/inventory_digest.h"
+#include "common/checksum.h"
 #include "common/limits.h"
 #include "storage/record_store.h"
 
 namespace firn {
 namespace {
 
+constexpr char kDigestPrefix = 'd';
+constexpr char kDigestedShardPrefix = 'D';
 constexpr char kEmptyVolumePrefix = 'e';
 constexpr char kVolumePrefix = 'm';
 constexpr char kPositionPrefix = 'p';
@@ -34,6 +38,19 @@ void CountCopy(pb::VolumeRecord& volume, const pb::CopyRecord& copy, int64_t sig
   volume.set_copy_count(volume.copy_count() + sign);
   volume.set_live_bytes(volume.live_bytes() + sign * (GetEndOffset(copy) - copy.offset()));
   if (copy.is_bad()) volume.set_bad_copy_count(volume.bad_copy_count() + sign);
+}
+
+void AddToDigest(CatalogDigest& digest, const ObjectId& id, const pb::CopyRecord& copy, int64_t sign) {
+  if (IsSyntheticVolume(copy.volume())) {
+    digest.synthetic_count += sign;
+    return;
+  }
+  const uint64_t hash = HashCopy(id, copy.volume(), copy.offset(), copy.size(), copy.checksum());
+  digest.sum += sign * (copy.is_bad() ? MixBits(hash) : hash);
+}
+
+CatalogDigest ParseDigest(std::string_view value) {
+  return {ConsumeBigEndian<uint64_t>(value), ConsumeBigEndian<uint64_t>(value)};
 }
 
 }  // namespace
@@ -91,11 +108,14 @@ std::optional<pb::CopyRecord> Catalog::FindCopy(const ObjectId& id) const {
   return FindRecord<pb::CopyRecord>(*store_, MakeObjectKey(kCopyPrefix, id));
 }
 
-std::vector<CatalogEntry> Catalog::ListCopies(const ObjectId& after, size_t limit) const {
+std::vector<CatalogEntry> Catalog::ListCopies(const ObjectId& after, size_t limit, Fid end_fid) const {
   std::vector<CatalogEntry> entries;
-  ScanAfter(*store_, MakeObjectKey(kCopyPrefix, after), limit, [&](std::string_view key, std::string_view value) {
-    entries.push_back({ParseObjectKey(key), ParseStored<pb::CopyRecord>(value)});
-  });
+  if (after.fid >= end_fid) return entries;
+  store_->Scan(MakeObjectKey(kCopyPrefix, after) + '\0', MakeRecordKey(kCopyPrefix, end_fid),
+               [&](std::string_view key, std::string_view value) {
+                 entries.push_back({ParseObjectKey(key.substr(1)), ParseStored<pb::CopyRecord>(value)});
+                 return entries.size() < limit;
+               });
   return entries;
 }
 
@@ -117,6 +137,7 @@ void Catalog::PutCopies(const std::vector<CatalogEntry>& copies) {
     RemoveCopy(update, id);
     pb::VolumeRecord& volume = EditVolume(update, record.volume());
     CountCopy(volume, record, 1);
+    AddToDigest(EditDigest(update, id.fid), id, record, 1);
     volume.set_size(std::max(volume.size(), GetEndOffset(record)));
     summary_.set_copy_count(summary_.copy_count() + 1);
     summary_.set_bytes_stored(summary_.bytes_stored() + record.size());
@@ -124,6 +145,58 @@ void Catalog::PutCopies(const std::vector<CatalogEntry>& copies) {
     update.batch.Put(MakePositionKey(id, record), MakeObjectKey(kCopyPrefix, id));
   }
   Commit(std::move(update));
+}
+
+bool Catalog::HasDigests(ShardId shard) const {
+  return store_->Get(MakeRecordKey(kDigestedShardPrefix, uint32_t{shard})).has_value();
+}
+
+void Catalog::SetHasDigests(ShardId shard) {
+  Update update;
+  update.batch.Put(MakeRecordKey(kDigestedShardPrefix, uint32_t{shard}), {});
+  Commit(std::move(update));
+}
+
+std::vector<ShardId> Catalog::ListShardsWithDigests() const {
+  std::vector<ShardId> shards;
+  ScanAfter(
+      *store_, MakeRecordKey(kDigestedShardPrefix), std::numeric_limits<size_t>::max(),
+      [&](std::string_view key, std::string_view /*value*/) { shards.push_back(ConsumeBigEndian<uint32_t>(key)); });
+  return shards;
+}
+
+std::map<uint64_t, CatalogDigest> Catalog::ListDigests(uint64_t begin, uint64_t end, size_t limit) const {
+  std::map<uint64_t, CatalogDigest> digests;
+  store_->Scan(MakeRecordKey(kDigestPrefix, begin), MakeRecordKey(kDigestPrefix, end),
+               [&](std::string_view key, std::string_view value) {
+                 key.remove_prefix(1);
+                 digests.emplace(ConsumeBigEndian<uint64_t>(key), ParseDigest(value));
+                 return digests.size() < limit;
+               });
+  return digests;
+}
+
+Catalog::Recomputation Catalog::RecomputeDigests(uint64_t begin, uint64_t end, size_t limit) {
+  Recomputation result{.next_range = end};
+  Update update;
+  store_->Scan(MakeRecordKey(kCopyPrefix, GetFirstFid(begin)), MakeRecordKey(kCopyPrefix, GetFirstFid(end)),
+               [&](std::string_view key, std::string_view value) {
+                 const ObjectId id = ParseObjectKey(key.substr(1));
+                 const uint64_t range = GetDigestRange(id.fid);
+                 if (result.record_count >= limit && !update.digests.contains(range)) {
+                   result.next_range = range;
+                   return false;
+                 }
+                 ++result.record_count;
+                 AddToDigest(update.digests[range], id, ParseStored<pb::CopyRecord>(value), 1);
+                 return true;
+               });
+  for (const auto& [range, stored] : ListDigests(begin, result.next_range, std::numeric_limits<size_t>::max())) {
+    if (update.digests[range] == stored) update.digests.erase(range);
+  }
+  result.changed_count = update.digests.size();
+  if (result.changed_count > 0) Commit(std::move(update));
+  return result;
 }
 
 void Catalog::PurgeCopies(const std::set<ObjectId>& ids, WallTime now) {
@@ -324,10 +397,18 @@ pb::VolumeRecord& Catalog::EditVolume(Update& update, VolumeId volume) {
   return entry->second;
 }
 
+CatalogDigest& Catalog::EditDigest(Update& update, Fid fid) const {
+  const auto [entry, is_new] = update.digests.try_emplace(GetDigestRange(fid));
+  if (!is_new) return entry->second;
+  if (const auto value = store_->Get(MakeRecordKey(kDigestPrefix, entry->first))) entry->second = ParseDigest(*value);
+  return entry->second;
+}
+
 void Catalog::RemoveCopy(Update& update, const ObjectId& id) {
   const std::optional<pb::CopyRecord> record = FindCopy(id);
   if (!record) return;
   CountCopy(EditVolume(update, record->volume()), *record, -1);
+  AddToDigest(EditDigest(update, id.fid), id, *record, -1);
   summary_.set_copy_count(summary_.copy_count() - 1);
   summary_.set_bytes_stored(summary_.bytes_stored() - record->size());
   update.batch.Delete(MakeObjectKey(kCopyPrefix, id));
@@ -339,6 +420,14 @@ void Catalog::Commit(Update update) {
     CountVolume(volume, record, 1);
     update.batch.Put(MakeRecordKey(kVolumePrefix, volume), record.SerializeAsString());
     if (record.copy_count() == 0) update.batch.Put(MakeRecordKey(kEmptyVolumePrefix, volume), {});
+  }
+  for (const auto& [range, digest] : update.digests) {
+    std::string value;
+    AppendBigEndian(value, digest.sum);
+    AppendBigEndian(value, digest.synthetic_count);
+    std::string key = MakeRecordKey(kDigestPrefix, range);
+    digest == CatalogDigest() ? update.batch.Delete(std::move(key))
+                              : update.batch.Put(std::move(key), std::move(value));
   }
   update.batch.Put(std::string(kSummaryKey), summary_.SerializeAsString());
   store_->Write(update.batch);

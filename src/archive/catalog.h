@@ -18,6 +18,14 @@ struct VolumeEntry {
   pb::VolumeRecord record;
 };
 
+// The copies of one range of FIDs; see archive/inventory_digest.h.
+struct CatalogDigest {
+  uint64_t sum = 0;  // A bad copy adds another hash than the shard's. A synthetic one adds none.
+  uint64_t synthetic_count = 0;
+
+  bool operator==(const CatalogDigest&) const = default;
+};
+
 // An archive node's index of copies, volumes and tombstones. A copy exists once it is in the catalog, which happens
 // only after its read-back. Changes are durable after Sync.
 class Catalog {
@@ -35,13 +43,28 @@ class Catalog {
   Task<Status> Sync();
 
   std::optional<pb::CopyRecord> FindCopy(const ObjectId& id) const;
-  // At most `limit` copies with ids above `after`, in id order.
-  std::vector<CatalogEntry> ListCopies(const ObjectId& after, size_t limit) const;
+  // At most `limit` copies with ids above `after` and FIDs below `end_fid`, in id order.
+  std::vector<CatalogEntry> ListCopies(const ObjectId& after, size_t limit, Fid end_fid = UINT64_MAX) const;
   // At most `limit` copies of `volume` that follow `after`, in the order of their end offsets and then ids.
   std::vector<CatalogEntry> ListVolumeCopies(VolumeId volume, const std::optional<CatalogEntry>& after,
                                              size_t limit) const;
   // Adds or replaces the copies, whose ids must be distinct.
   void PutCopies(const std::vector<CatalogEntry>& copies);
+
+  // Every change of a copy changes its digest. But a program from before kInventoryIndexesLevel does not do that, so a
+  // shard's digests are valid only once they have been recomputed at that level.
+  bool HasDigests(ShardId shard) const;
+  void SetHasDigests(ShardId shard);
+  std::vector<ShardId> ListShardsWithDigests() const;
+  // At most `limit` of the ranges [begin, end). A range without copies is omitted.
+  std::map<uint64_t, CatalogDigest> ListDigests(uint64_t begin, uint64_t end, size_t limit) const;
+  struct Recomputation {
+    uint64_t next_range = 0;
+    uint64_t record_count = 0;
+    uint64_t changed_count = 0;
+  };
+  // Computes the digests of the first ranges of [begin, end) from their copies, until it has read `limit` records.
+  Recomputation RecomputeDigests(uint64_t begin, uint64_t end, size_t limit);
 
   // Removes the copies that exist, and leaves a tombstone for each of `ids`.
   void PurgeCopies(const std::set<ObjectId>& ids, WallTime now);
@@ -82,6 +105,7 @@ class Catalog {
   struct Update {
     WriteBatch batch;
     std::map<VolumeId, pb::VolumeRecord> volumes;
+    std::map<uint64_t, CatalogDigest> digests;
   };
 
   bool HasOwnVolumeWithCopies(bool is_stored) const;
@@ -92,6 +116,7 @@ class Catalog {
   // `sign` is 1 to add the volume to the summary's sums, and -1 to subtract it.
   void CountVolume(VolumeId volume, const pb::VolumeRecord& record, int64_t sign);
   pb::VolumeRecord& EditVolume(Update& update, VolumeId volume);
+  CatalogDigest& EditDigest(Update& update, Fid fid) const;
   void RemoveCopy(Update& update, const ObjectId& id);
   void Commit(Update update);
 

@@ -5,13 +5,17 @@
 
 namespace firn {
 
-// Of all shards together: a scan of 1.5 billion objects in both directions takes 17 hours.
+// Of all shards together: a listing of 1.5 billion objects takes 8 hours.
 inline constexpr int64_t kScannedRecordsPerSecond = 50'000;
 
-// Awaits `handle_page` for each page of the objects that `shard` names, however long the shard is down.
+// Awaits `handle_page` for each page of the objects that `shard` names, however long the shard is down. The FIDs
+// are as in pb::ListObjectsRequest.
 inline Task<> ScanObjects(ShardRouter& router, ShardId shard,
-                          Function<Task<>(const pb::ListObjectsResponse&)> handle_page) {
+                          Function<Task<>(const pb::ListObjectsResponse&)> handle_page, Fid after_fid = 0,
+                          Fid max_fid = 0) {
   pb::ListObjectsRequest request;
+  request.set_after_fid(after_fid);
+  request.set_max_fid(max_fid);
   do {
     const pb::ListObjectsResponse page = co_await CallUntilAnswered(router, shard, methods::kListObjects, request);
     co_await handle_page(page);

@@ -18,11 +18,14 @@ class SoleCopyTracker {
   }
   void AddCopy(Fid fid) { last_copies_[GetShard(fid)] = {fid, GetNow()}; }
 
-  // CheckObject has been given every object of `shard` since `start_time`.
+  // Since `start_time`, CheckObject has been given a sole copy of `shard` if there is one.
   void FinishScan(ShardId shard, TimePoint start_time) {
-    if (HasAny(shard) && last_copies_.at(shard).check_time < start_time) last_copies_.erase(shard);
+    if (!HasAnySince(shard, start_time)) last_copies_.erase(shard);
   }
 
+  bool HasAnySince(ShardId shard, TimePoint time) const {
+    return HasAny(shard) && last_copies_.at(shard).check_time >= time;
+  }
   bool HasAny(ShardId shard) const { return last_copies_.contains(shard); }
   Fid GetAnyFid() const { return last_copies_.empty() ? 0 : last_copies_.begin()->second.fid; }
 

@@ -28,14 +28,25 @@ Task<Result<pb::Empty>> VolumeWatcher::WaitForPass(const pb::CheckVolumesRequest
   Request& state = requests_.try_emplace(request.request_id(), Request{.pass = started_pass_ + 1}).first->second;
   state.last_poll_time = GetNow();
   const uint64_t pass = state.pass;
-  requested_pass_ = std::max(requested_pass_, pass);
-  pass_requested_.NotifyAll();
+  RequestPass(pass);
   const TimePoint deadline = GetNow() + kLongPollDuration;
   while (finished_pass_ < pass) {
     if (!co_await pass_finished_.Wait(deadline)) co_return Status(pb::BUSY, "the node is checking its volumes");
   }
   FIRN_CO_RETURN_IF_ERROR(last_result_);
   co_return pb::Empty();
+}
+
+Task<Status> VolumeWatcher::CheckVolumes() {
+  const uint64_t pass = started_pass_ + 1;
+  RequestPass(pass);
+  while (finished_pass_ < pass) co_await pass_finished_.Wait();
+  co_return last_result_;
+}
+
+void VolumeWatcher::RequestPass(uint64_t pass) {
+  requested_pass_ = std::max(requested_pass_, pass);
+  pass_requested_.NotifyAll();
 }
 
 Task<> VolumeWatcher::RunPasses() {

@@ -14,6 +14,9 @@ class VolumeWatcher {
  public:
   VolumeWatcher(Network& network, VolumeStore& store, CopyRepairer& repairer, Duration min_pause);
 
+  // Returns the result of a pass that begins after the call.
+  Task<Status> CheckVolumes();
+
  private:
   struct Request {
     uint64_t pass = 0;  // The first one that began after the request's arrival.
@@ -21,6 +24,7 @@ class VolumeWatcher {
   };
 
   Task<Result<pb::Empty>> WaitForPass(const pb::CheckVolumesRequest& request);
+  void RequestPass(uint64_t pass);
   Task<> RunPasses();
   Task<Status> CheckAllVolumes();
   Task<Status> CheckVolume(VolumeEntry volume);

@@ -36,8 +36,7 @@ inline constexpr Method<pb::Empty, pb::ShardStatus> kGetShardStatus{220, "GetSha
 inline constexpr Method<pb::Empty, pb::ClientList> kListClients{244, "ListClients", kMetaRole};
 inline constexpr Method<pb::ScanShardRequest, pb::ScanShardResponse> kScanShard{
     221, "ScanShard", kClientRole | kMetaRole, MethodKind::kQueueable};
-inline constexpr Method<pb::ListChunksRequest, pb::ListChunksResponse> kListChunks{222, "ListChunks",
-                                                                                   kDataRole | kClientRole};
+inline constexpr Method<pb::ListChunksRequest, pb::ListChunksResponse> kListChunks{222, "ListChunks", kClientRole};
 inline constexpr Method<pb::ReadChunkEventsRequest, pb::ReadChunkEventsResponse> kReadChunkEvents{
     223, "ReadChunkEvents", kDataRole};
 inline constexpr Method<pb::CheckChunksRequest, pb::CheckChunksResponse> kCheckChunks{224, "CheckChunks",

@@ -30,8 +30,21 @@ ChunkRepairer::ChunkRepairer(Network& network, NodeId node, ChunkStore& store, S
 
 void ChunkRepairer::Schedule(const ChunkId& id, Duration delay) {
   if (queue_.Contains(id) || chunks_in_progress_.contains(id)) return;
-  if (!Contains(GetChunkReplicas(router_.GetMap(), id), node_)) return;
+  if (GetGroupEpochs()[GetPlacementGroup(id)] == 0) return;
   if (!store_.HasIntactChunk(id)) queue_.Schedule(id, GetNow() + delay);
+}
+
+const std::vector<uint32_t>& ChunkRepairer::GetGroupEpochs() {
+  const uint64_t version = router_.GetMap().chunk_placement_version();
+  if (std::exchange(placement_version_, version) == version) return group_epochs_;
+  const std::vector<bool> own_groups = GetNodeGroups(router_.GetMap(), node_);
+  group_epochs_.resize(kPlacementGroupCount);
+  ++last_group_epoch_;
+  for (size_t group = 0; group < kPlacementGroupCount; ++group) {
+    if (!own_groups[group] || group_epochs_[group] == 0)
+      group_epochs_[group] = own_groups[group] ? last_group_epoch_ : 0;
+  }
+  return group_epochs_;
 }
 
 bool ChunkRepairer::IsFull() const { return queue_.GetSize() + lost_chunks_.GetSize() >= kMaxQueuedRepairs; }

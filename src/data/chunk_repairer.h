@@ -29,12 +29,17 @@ class ChunkRepairer {
   void Cancel(const ChunkId& id) { queue_.Cancel(id); }
   bool IsRepairing(const ChunkId& id) const { return chunks_in_progress_.contains(id); }
 
+  // For each placement group, 0 if this node is not one of its replicas. Otherwise a number that changes if Schedule
+  // may have ignored a chunk of the group in between.
+  const std::vector<uint32_t>& GetGroupEpochs();
+
   // Backpressure for callers that schedule many chunks.
   bool IsFull() const;
   Task<> WaitForCapacity();
 
   uint64_t GetPendingCount() const { return queue_.GetSize() + repairs_.GetTaskCount() + lost_chunks_.GetSize(); }
   uint64_t GetRepairedCount() const { return repaired_count_; }
+  bool HasLosses() const { return losses_.GetCount() + lost_chunks_.GetSize() > 0; }
   uint64_t GetLostCount() const { return losses_.GetCount(); }
 
  private:
@@ -56,6 +61,9 @@ class ChunkRepairer {
   std::set<ChunkId> chunks_in_progress_;
   DueQueue<ChunkId> lost_chunks_;
   LossTracker<ChunkId> losses_{router_, [this](const ChunkId& id) { return store_.HasIntactChunk(id); }};
+  std::vector<uint32_t> group_epochs_;
+  uint32_t last_group_epoch_ = 0;
+  std::optional<uint64_t> placement_version_;  // That of group_epochs_.
   uint64_t repaired_count_ = 0;
   TaskScope repairs_;
   TaskScope tasks_;

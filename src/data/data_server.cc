@@ -208,6 +208,7 @@ class DataServer final : public Service {
     scrubber_.FillStatus(*status);
     for (const ShardFollower& follower : followers_) {
       status->set_unconfirmed_chunks(status->unconfirmed_chunks() + follower.GetUnconfirmedCount());
+      status->set_inventory_records_read(status->inventory_records_read() + follower.GetRecordCount());
       if (follower.IsReconciling()) status->set_is_reconciling(true);
     }
     co_return status;

@@ -1,5 +1,7 @@
 #include "data/shard_follower.h"
 
+#include "cluster/chunk_placement.h"
+#include "cluster/inventory_methods.h"
 #include "data/data_methods.h"
 #include "storage/shard_calls.h"
 
@@ -33,8 +35,22 @@ void ShardFollower::TrackChunk(const ChunkId& id, ChunkOrigin origin) {
 bool ShardFollower::IsReconciling() const { return is_reconciling_ || GetNow() > caught_up_time_ + kMaxEventLag; }
 
 void ShardFollower::RequestReconciliation() {
-  is_reconciling_ = has_skipped_repairs_ = true;
-  repairs_skipped_.NotifyAll();
+  if (repairer_.HasLosses()) QueueAllGroups();  // A node may have returned with one of them.
+  const std::vector<uint32_t> previous_epochs = std::exchange(group_epochs_, repairer_.GetGroupEpochs());
+  for (uint32_t group = 0; group < kPlacementGroupCount; ++group) {
+    if (group_epochs_[group] != previous_epochs[group]) QueueGroup(group);
+  }
+}
+
+void ShardFollower::QueueAllGroups() {
+  for (uint32_t group = 0; group < kPlacementGroupCount; ++group) QueueGroup(group);
+}
+
+void ShardFollower::QueueGroup(uint32_t group) {
+  if (repairer_.GetGroupEpochs()[group] == 0) return;
+  queued_groups_.resize(kPlacementGroupCount);
+  queued_groups_[group] = is_reconciling_ = true;
+  group_queued_.NotifyAll();
 }
 
 // A cold start may hide a rollback that lost only changes which this node had not seen yet. So everything starts again,
@@ -56,7 +72,8 @@ Task<> ShardFollower::FollowRestarts() {
 Task<> ShardFollower::FollowEvents() {
   while (true) {
     is_reconciling_ = true;
-    const pb::ListChunksResponse start = co_await CallUntilAnswered(router_, shard_, methods::kListChunks, {});
+    const pb::ListGroupChunksResponse start =
+        co_await CallUntilAnswered(router_, shard_, methods::kListGroupChunks, {});
     caught_up_time_ = GetNow();
     const pb::HistoryRecord& record = history_.GetRecord(shard_);
     pb::ReadChunkEventsRequest request;
@@ -108,8 +125,7 @@ void ShardFollower::ApplyEvents(const pb::ReadChunkEventsResponse& response) {
       repairer_.Schedule(id, kLateWriteDelay);
     } else {
       // Events are never held up for repairs: on a full disk it is the removals that make repairs possible.
-      has_skipped_repairs_ = true;
-      repairs_skipped_.NotifyAll();
+      QueueGroup(GetPlacementGroup(id));
     }
   }
   RemoveChunks({removed_chunks.begin(), removed_chunks.end()});
@@ -188,7 +204,7 @@ Task<> ShardFollower::CheckQuarantinedChunks() {
     const std::vector<ChunkId> ids = quarantine_.ListItems(cursor, kInventoryPageSize);
     if (ids.empty()) co_return;
     co_await CheckChunks(ids, CheckKind::kQuarantined);
-    co_await pacer_.ThrottleScan(std::ssize(ids));
+    co_await ThrottleScan(std::ssize(ids));
     cursor = ids.back();
   }
 }
@@ -196,27 +212,43 @@ Task<> ShardFollower::CheckQuarantinedChunks() {
 Task<> ShardFollower::RunReconciliation() {
   while (true) {
     is_reconciling_ = true;
-    has_skipped_repairs_ = false;
     const uint64_t cold_branch = history_.GetRecord(shard_).position().cold_branch();
     co_await CheckStoredChunks();
     history_.UpdateRecord(shard_, [&](pb::HistoryRecord& record) { record.set_inventoried_cold_branch(cold_branch); });
+    QueueAllGroups();
     co_await FindMissingChunks();
-    is_reconciling_ = has_skipped_repairs_;
-    if (!has_skipped_repairs_) co_await repairs_skipped_.Wait(GetNow() + kReconciliationInterval);
-    co_await repairer_.WaitForCapacity();
+    for (const TimePoint deadline = GetNow() + kReconciliationInterval; GetNow() < deadline;) {
+      is_reconciling_ = !queued_groups_.empty();
+      if (is_reconciling_) {
+        co_await FindMissingChunks();
+      } else {
+        co_await group_queued_.Wait(deadline);
+      }
+    }
   }
 }
 
 Task<> ShardFollower::FindMissingChunks() {
-  pb::ListChunksRequest request;
-  while (true) {
-    co_await repairer_.WaitForCapacity();
-    const pb::ListChunksResponse page = co_await CallUntilAnswered(router_, shard_, methods::kListChunks, request);
-    for (const pb::ChunkId& id : page.chunks()) repairer_.Schedule(ChunkId::FromProto(id), 0s);
-    co_await pacer_.ThrottleScan(page.chunks_size());
-    if (page.is_last_page() || page.chunks().empty()) co_return;
-    *request.mutable_after() = *page.chunks().rbegin();
+  co_await repairer_.WaitForCapacity();
+  pb::ListGroupChunksRequest request;
+  for (uint32_t group = 0; group < queued_groups_.size(); ++group) {
+    if (queued_groups_[group]) request.add_groups(group);
   }
+  queued_groups_.clear();
+  while (true) {
+    const pb::ListGroupChunksResponse page =
+        co_await CallUntilAnswered(router_, shard_, methods::kListGroupChunks, request);
+    for (const pb::ChunkId& id : page.chunks()) repairer_.Schedule(ChunkId::FromProto(id), 0s);
+    co_await ThrottleScan(page.scanned_count());
+    if (page.cursor().empty()) co_return;
+    request.set_cursor(page.cursor());
+    co_await repairer_.WaitForCapacity();
+  }
+}
+
+Task<> ShardFollower::ThrottleScan(int64_t record_count) {
+  record_count_ += record_count;
+  return pacer_.ThrottleScan(record_count);
 }
 
 // Listing also finds the chunks whose files are missing or truncated.
@@ -230,7 +262,7 @@ Task<> ShardFollower::CheckStoredChunks() {
     }
     if (ids.empty()) co_return;
     co_await CheckChunks(ids, CheckKind::kInventory);
-    co_await pacer_.ThrottleScan(std::ssize(ids));
+    co_await ThrottleScan(std::ssize(ids));
     if (page.is_last_page() || std::cmp_less(ids.size(), page.chunks_size())) co_return;
     cursor = ids.back();
   }

@@ -31,13 +31,15 @@ class ShardFollower {
   // shard is asked about it.
   void TrackChunk(const ChunkId& id, ChunkOrigin origin);
 
-  // Compares the inventories again, after a change of the placement.
+  // After a change of the placement, looks for the missing chunks of the groups that this node has gained.
   void RequestReconciliation();
 
   // Deletes those of `ids`, whose quarantine has ended, that are still garbage.
   Task<> CollectExpiredChunks(std::vector<ChunkId> ids) { return CheckChunks(std::move(ids), CheckKind::kExpired); }
 
   size_t GetUnconfirmedCount() const { return unconfirmed_.GetSize(); }
+  // The records that the shard has read for inventory comparisons.
+  uint64_t GetRecordCount() const { return record_count_; }
   // True unless this node has compared its inventory with the shard's, and has read the shard's events until just now.
   bool IsReconciling() const;
 
@@ -52,7 +54,11 @@ class ShardFollower {
   Task<> CheckChunks(std::vector<ChunkId> ids, CheckKind kind);
   Task<> CheckQuarantinedChunks();
   Task<> RunReconciliation();
+  // These do nothing for the groups of other nodes.
+  void QueueGroup(uint32_t group);
+  void QueueAllGroups();
   Task<> FindMissingChunks();
+  Task<> ThrottleScan(int64_t record_count);
   Task<> CheckStoredChunks();
 
   const ShardId shard_;
@@ -66,9 +72,12 @@ class ShardFollower {
   std::set<ChunkId> unreferenced_;
   Notifier events_applied_;
   bool is_reconciling_ = true;
-  bool has_skipped_repairs_ = false;
+  // Events and listings cover all chunks of a group while it keeps this epoch.
+  std::vector<uint32_t> group_epochs_ = repairer_.GetGroupEpochs();
+  std::vector<bool> queued_groups_;              // Those to list next. Empty if there is none.
   TimePoint caught_up_time_ = TimePoint::min();  // Of the last response that had all remaining events.
-  Notifier repairs_skipped_;
+  Notifier group_queued_;
+  uint64_t record_count_ = 0;
   ScanPacer pacer_{10'000};
   TaskScope tasks_;
 };

@@ -139,6 +139,8 @@ pb::CommandResult ShardStateMachine::ApplyCommand(pb::Command& command) {
       ApplyRecordParents(state_, command.record_parents());
       break;
     case pb::Command::kIndexInventory:
+      state_.mutable_inventory().IndexRecords(command.index_inventory());
+      break;
     case pb::Command::KIND_NOT_SET:
       AbortProcess(fmt::format("entry {} of shard {} has a command that this version does not know",
                                state_.entry_index(), state_.shard()));

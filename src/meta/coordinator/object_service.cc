@@ -176,8 +176,12 @@ Task<> ObjectService::ProbeNode(NodeId node) {
 Task<Result<pb::ListObjectsResponse>> ObjectService::ListObjects(const pb::ListObjectsRequest& request) {
   FIRN_CO_RETURN_IF_ERROR(co_await context_.ConfirmLeadership());
   pb::ListObjectsResponse response;
+  if (request.max_fid() != 0 && request.max_fid() <= request.after_fid()) co_return response;
+  response.set_last_fid(request.max_fid());
   int inode_count = 0;
-  context_.GetState().Scan(MakeKey(Table::kInode, request.after_fid()) + '\0', GetPrefixEnd(MakeKey(Table::kInode)),
+  const std::string end =
+      GetPrefixEnd(request.max_fid() == 0 ? MakeKey(Table::kInode) : MakeKey(Table::kInode, request.max_fid()));
+  context_.GetState().Scan(MakeKey(Table::kInode, request.after_fid()) + '\0', end,
                            [&](std::string_view key, std::string_view value) {
                              pb::Inode inode = DecodeInode(value);
                              inode.mutable_attributes()->set_fid(GetKeyInteger(key, 0));
@@ -189,6 +193,7 @@ Task<Result<pb::ListObjectsResponse>> ObjectService::ListObjects(const pb::ListO
                              return false;
                            });
   MergeDetachedObjects(context_.GetState(), request.after_fid(), kInodesPerPage, response);
+  if (response.last_fid() == request.max_fid()) response.clear_last_fid();
   response.set_scanned_count(inode_count);
   co_return response;
 }

@@ -40,6 +40,10 @@ std::string GetDeletionKey(const ShardState& state, const pb::ObjectId& object) 
   return GetDetachedObject(state, object).deletion_key();
 }
 
+bool HasDeletedObject(const ShardState& state, const pb::ObjectId& object) {
+  return GetDetachedObject(state, object).has_object();
+}
+
 std::optional<pb::ArchiveObject> FindDeletedObject(const ShardState& state, const pb::ObjectId& object) {
   pb::DetachedObject record = GetDetachedObject(state, object);
   return IsRecoverable(state, record) ? std::optional(std::move(*record.mutable_object())) : std::nullopt;

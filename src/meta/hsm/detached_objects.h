@@ -12,6 +12,9 @@ namespace firn::meta::hsm {
 
 std::string MakeDetachedObjectKey(const pb::ObjectId& object);
 
+// Whether DetachObject has stored `object`, recoverable or not.
+bool HasDeletedObject(const ShardState& state, const pb::ObjectId& object);
+
 // The file `inode` has lost its last name, and still names its object.
 void DetachObject(ShardState& state, const pb::Inode& inode, const std::string& deletion_key);
 

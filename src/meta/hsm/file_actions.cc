@@ -322,7 +322,7 @@ void FileActions::AbandonAttempt() {
   if (!IsRunning()) return;
   action_.set_mover(0);
   if (GetCurrentKind(action_) == pb::ACTION_ARCHIVE) {
-    if (may_have_copies_) AddPurgeRecord(state_, PurgeQueue::kImmediate, GetAttemptId());
+    if (may_have_copies_) AddImmediatePurgeRecord(state_, GetAttemptId());
     return;
   }
   state_.Delete(MakeKey(Table::kTemporaryFile, fid_, inode_.hsm().temporary_epoch()));
@@ -393,7 +393,7 @@ void FinishRestore(ShardState& state, pb::Inode& inode) {
 
 void RetireObject(ShardState& state, pb::Inode& inode) {
   if (!inode.hsm().has_object()) return;
-  AddPurgeRecord(state, PurgeQueue::kDelayed, GetObject(inode).id());
+  AddDelayedPurgeRecord(state, GetObject(inode));
   inode.mutable_hsm()->clear_object();
   inode.mutable_hsm()->clear_archived_data_version();
 }

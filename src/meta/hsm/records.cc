@@ -16,6 +16,18 @@ Fid GetObjectFid(const pb::Inode& inode) {
   return stored_fid != 0 ? stored_fid : inode.attributes().fid();
 }
 
+void AddPurgeRecord(ShardState& state, PurgeQueue queue, const pb::ObjectId& object, pb::PurgeRecord record) {
+  *record.mutable_object() = object;
+  record.set_time(state.entry_time());
+  record.set_purge_clock_ns(state.header().purge_clock_ns());
+  std::string key = MakeKey(Table::kPurge, static_cast<uint8_t>(queue), state.entry_index(), object.fid(),
+                            object.action_id(), object.attempt());
+  state.Put(MakePurgeIndexKey(object), key);
+  state.Put(std::move(key), record.SerializeAsString());
+  pb::ShardCounters& counters = state.mutable_counters();
+  counters.set_pending_purges(counters.pending_purges() + 1);
+}
+
 }  // namespace
 
 pb::ArchiveObject GetObject(const pb::Inode& inode) {
@@ -76,17 +88,15 @@ std::optional<ErrorCode> GetOutcome(const ShardState& state, const pb::ActionRef
 
 std::string GetPurgeQueuePrefix(PurgeQueue queue) { return MakeKey(Table::kPurge, static_cast<uint8_t>(queue)); }
 
-void AddPurgeRecord(ShardState& state, PurgeQueue queue, const pb::ObjectId& object) {
+void AddImmediatePurgeRecord(ShardState& state, const pb::ObjectId& object) {
+  AddPurgeRecord(state, PurgeQueue::kImmediate, object, {});
+}
+
+void AddDelayedPurgeRecord(ShardState& state, const pb::ArchiveObject& object) {
   pb::PurgeRecord record;
-  *record.mutable_object() = object;
-  record.set_time(state.entry_time());
-  record.set_purge_clock_ns(state.header().purge_clock_ns());
-  std::string key = MakeKey(Table::kPurge, static_cast<uint8_t>(queue), state.entry_index(), object.fid(),
-                            object.action_id(), object.attempt());
-  state.Put(MakePurgeIndexKey(object), key);
-  state.Put(std::move(key), record.SerializeAsString());
-  pb::ShardCounters& counters = state.mutable_counters();
-  counters.set_pending_purges(counters.pending_purges() + 1);
+  if (rules::kInventoriesAreIndexed.AppliesTo(state.entry_version()) && !HasDeletedObject(state, object.id()))
+    *record.mutable_retired_object() = object;
+  AddPurgeRecord(state, PurgeQueue::kDelayed, object.id(), std::move(record));
 }
 
 bool HasPurgeRecord(const ShardState& state, const pb::ObjectId& object) {

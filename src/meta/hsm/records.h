@@ -54,7 +54,8 @@ enum class PurgeQueue : uint8_t {
 };
 
 std::string GetPurgeQueuePrefix(PurgeQueue queue);
-void AddPurgeRecord(ShardState& state, PurgeQueue queue, const pb::ObjectId& object);
+void AddImmediatePurgeRecord(ShardState& state, const pb::ObjectId& object);
+void AddDelayedPurgeRecord(ShardState& state, const pb::ArchiveObject& object);
 bool HasPurgeRecord(const ShardState& state, const pb::ObjectId& object);
 // Does nothing if `object` has no record.
 void RemovePurgeRecord(ShardState& state, const pb::ObjectId& object);

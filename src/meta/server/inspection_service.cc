@@ -26,6 +26,11 @@ void FindLayoutErrors(const ShardState& state, const pb::Inode& inode, std::vect
     if (extent.has_chunk() && !state.Get(MakeKey(Table::kChunk, ChunkId::FromProto(extent.chunk())))) {
       errors.push_back(fmt::format("the extent at offset {} has no chunk record", extent.offset()));
     }
+    if (extent.has_chunk() && state.header().is_inventory_indexed() &&
+        !state.Get(MakeGroupChunkKey(ChunkId::FromProto(extent.chunk())))) {
+      errors.push_back(
+          fmt::format("the chunk at offset {} is not in the index of its placement group", extent.offset()));
+    }
     const bool is_hole = IsHoleExtent(extent) && extent.offset() + extent.length() <= inode.released_length();
     if (extent.inline_data().size() != (extent.has_chunk() || is_hole ? 0 : extent.length())) {
       errors.push_back(fmt::format("the extent at offset {} has length {} and {} bytes of inline data", extent.offset(),

@@ -137,6 +137,10 @@ void MetaReactor::RegisterMethods() {
   chunks.Register(methods::kReadChunkEvents, &ChunkService::ReadEvents);
   chunks.Register(methods::kCheckChunks, &ChunkService::CheckChunks);
 
+  auto inventory = MakeDispatcher<InventoryService>(&Leader::inventory);
+  inventory.Register(methods::kListGroupChunks, &InventoryService::ListChunks);
+  inventory.Register(methods::kListDigests, &InventoryService::ListDigests);
+
   auto reclamations = MakeDispatcher<ReclamationService>(&Leader::reclamations);
   reclamations.Register(methods::kClaimReclamations, &ReclamationService::ClaimFiles);
   reclamations.Register(methods::kRelocateExtents, &ReclamationService::RelocateExtents);

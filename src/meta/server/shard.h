@@ -13,6 +13,7 @@
 #include "meta/server/directory_splitter.h"
 #include "meta/server/history_service.h"
 #include "meta/server/inspection_service.h"
+#include "meta/server/inventory_service.h"
 #include "meta/server/layout_cleaner.h"
 #include "meta/server/lock_service.h"
 #include "meta/server/mutation_service.h"
@@ -57,6 +58,7 @@ struct Leader {
   UndeleteMarker undelete_marker{core};
   DeletionService deletions{core, undelete_marker};
   ChunkService chunks{core};
+  InventoryService inventory{core};
   ReclamationService reclamations{core};
   quota::UsageService usage{core};
   quota::UsageAggregator usage_aggregator{core};

@@ -183,8 +183,10 @@ Charge DecodeCharge(std::string_view bytes) {
   return GetCharge(attributes, /*resident_bytes=*/0, /*is_charged_orphan=*/false);
 }
 
-uint64_t DecodeExtentCount(std::string_view bytes) {
-  return IsStub(bytes) ? 0 : ParseStored<pb::Inode>(bytes).extent_count();
+InodeReferences DecodeReferences(std::string_view bytes) {
+  if (IsStub(bytes)) return {.has_object = true};
+  const auto inode = ParseStored<pb::Inode>(bytes);
+  return {inode.extent_count(), inode.hsm().has_object()};
 }
 
 std::string EncodeImportedStub(const pb::Import::File& file, Fid parent, int64_t ctime, Fid project) {

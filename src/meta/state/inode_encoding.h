@@ -23,8 +23,13 @@ inline uint64_t GetResidentBytes(const pb::Inode& inode) {
 
 // The GetCharge of a stored inode. It builds no message for a stub.
 Charge DecodeCharge(std::string_view bytes);
-// The same for extent_count.
-uint64_t DecodeExtentCount(std::string_view bytes);
+
+// The same for what an inode demands of other tables.
+struct InodeReferences {
+  uint64_t extent_count = 0;
+  bool has_object = false;
+};
+InodeReferences DecodeReferences(std::string_view bytes);
 
 // The released stub for `file`, whose object has the id (fid, 0, 0). No archive action has that id.
 std::string EncodeImportedStub(const pb::Import::File& file, Fid parent, int64_t ctime, Fid project = 0);

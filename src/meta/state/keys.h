@@ -42,6 +42,10 @@ enum class Table : char {
   kNameChange = 'm',       // fid, sequence -> empty
   kChangeConsumers = 'n',  // -> ChangeConsumers, on the first shard
 
+  // See meta/state/inventory_index.h.
+  kGroupChunk = 'G',  // placement group (2 bytes), chunk id -> empty
+  kDigest = 'r',      // range of FIDs -> RangeDigest
+
   // For undelete; see meta/state/deletions.h.
   kDeletion = 'd',        // parent, name, 0, ~sequence -> DeletionRecord
   kDeletionQueue = 'z',   // queue, sequence -> purge clock, the key that expires

@@ -106,6 +106,7 @@ void ShardState::BeginEntry(uint64_t index, WallTime time, pb::CommandVersion ve
 
 Effects ShardState::FinishEntry(WriteBatch& batch) {
   FinishChunkReferences();
+  inventory_.FinishEntry();
   if (std::exchange(is_history_changed_, false)) {
     pb::HistoryPosition& position = *header_.mutable_history()->mutable_position();
     position.set_change_count(position.change_count() + 1);
@@ -158,6 +159,8 @@ void ShardState::Write(std::string key, std::optional<std::string> value) {
     if (DecodedInode& slot = GetDecodedInodeSlot(fid); slot.fid == fid) slot = {};
   }
   if (key.starts_with(static_cast<char>(Table::kDirectoryLayout))) decoded_layouts_.fill({});
+  if (key.starts_with(static_cast<char>(Table::kDetachedObject)) || key.starts_with(static_cast<char>(Table::kPurge)))
+    inventory_.RecordObjectWrite(key, value);
   if (rules::kVisibleRecordsCountAsChanges.AppliesTo(entry_version_) && IsVisibleRecord(key, entry_version_))
     mutable_header();
   writes_.insert_or_assign(std::move(key), std::move(value));
@@ -203,6 +206,7 @@ void ShardState::PutInode(pb::Inode& inode) {
     inode.set_is_charged_orphan(true);
   }
   usage_.RecordChange(fid, previous ? GetCharge(*previous) : Charge(), GetCharge(inode));
+  inventory_.RecordInodeChange(fid, previous ? *previous : pb::Inode::default_instance(), inode);
   if (previous) {
     UpdatePolicyIndex(*this, *previous, inode);
     LogInodeChange(*this, *previous, inode);
@@ -225,12 +229,14 @@ void ShardState::PutInode(pb::Inode& inode) {
 
 void ShardState::PutEncodedInode(Fid fid, std::string bytes) {
   usage_.RecordChange(fid, {}, DecodeCharge(bytes));
+  inventory_.RecordInodeChange(fid, pb::Inode::default_instance(), DecodeInode(bytes));
   Put(MakeKey(Table::kInode, fid), std::move(bytes));
 }
 
 void ShardState::DeleteInode(Fid fid) {
   if (const auto previous = GetSharedInode(fid)) {
     usage_.RecordChange(fid, GetCharge(*previous), {});
+    inventory_.RecordInodeChange(fid, *previous, pb::Inode::default_instance());
     UpdateReclamationIndex(*this, previous->attributes(), false);
     UpdateStageShares(*this, *previous, pb::Inode::default_instance());
     if (previous->attributes().has_partitions()) Delete(MakeKey(Table::kDirectoryLayout, fid));
@@ -246,6 +252,7 @@ Fid ShardState::AllocateFid() {
   if (header_.last_fid_sequence() == 0 && rules::kInodesListParents.AppliesTo(entry_version_)) {
     mutable_header().set_are_parents_recorded(true);
   }
+  if (header_.last_fid_sequence() == 0) inventory_.IndexRecords(0);  // Finds no record, and so completes the indexes.
   mutable_header().set_last_fid_sequence(header_.last_fid_sequence() + 1);
   return MakeFid(shard_, header_.last_fid_sequence());
 }
@@ -338,6 +345,7 @@ void ShardState::FinishChunkReferences() {
       Put(std::move(key), std::move(value));
     }
     if (stored_count && count != 0) continue;
+    inventory_.RecordChunkChange(chunk, /*is_referenced=*/count != 0);
 
     pb::ChunkEvent event;
     *event.mutable_chunk() = chunk.ToProto();

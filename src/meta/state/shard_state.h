@@ -14,6 +14,7 @@
 #include "common/command_rules.h"
 #include "common/time.h"
 #include "io/overlay.h"
+#include "meta/state/inventory_index.h"
 #include "meta/state/keys.h"
 #include "meta/state/usage_table.h"
 #include "proto/meta_state.pb.h"
@@ -80,6 +81,7 @@ class ShardState {
   pb::ShardCounters& mutable_counters() { return *mutable_header().mutable_counters(); }
   const UsageTable& usage() const { return usage_; }
   UsageTable& mutable_usage() { return usage_; }
+  InventoryIndex& mutable_inventory() { return inventory_; }
   Effects& effects() { return effects_; }
 
   std::optional<std::string> Get(std::string_view key) const;
@@ -158,6 +160,7 @@ class ShardState {
   mutable std::array<std::pair<Fid, std::shared_ptr<const pb::DirectoryLayout>>, 127> decoded_layouts_;
   std::map<ChunkId, int64_t> chunk_reference_deltas_;
   UsageTable usage_{*this};
+  InventoryIndex inventory_{*this};
   Effects effects_;
 };
 

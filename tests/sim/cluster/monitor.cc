@@ -17,6 +17,7 @@
 #include "meta/state/deletions.h"
 #include "meta/state/inode_encoding.h"
 #include "meta/txn/methods.h"
+#include "sim/cluster/inventory_checker.h"
 #include "sim/cluster/scenario.h"
 #include "sim/cluster/violation.h"
 
@@ -264,6 +265,8 @@ void Monitor::ObserveBatch(ShardId shard, const WriteBatch& batch) {
       attributes_.AddVersion(mirror.FindInode(meta::GetKeyInteger(key, 0))->attributes(), nullptr);
     });
   }
+  // The indexes stay wrong after a faulty entry, so a sample of the entries is enough.
+  if (++batch_count_ % 8 == 0) CheckInventoryIndexes(shard, mirror);
   if (!earlier_inodes.empty() || count_cursor != UINT64_MAX) usage_.CheckUsage(shard);
   for (const auto& [fid, earlier_inode] : earlier_inodes) {
     const std::optional<pb::Inode> inode = mirror.FindInode(fid);

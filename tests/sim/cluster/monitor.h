@@ -109,6 +109,7 @@ class Monitor {
   int64_t swap_count_ = 0;
   uint64_t compaction_count_ = 0;
   uint64_t split_count_ = 0;
+  uint64_t batch_count_ = 0;
   std::map<std::pair<ShardId, std::string>, uint32_t> intent_operation_ids_;  // By the key of each intent.
   bool is_archive_damaged_ = false;
   bool was_disk_full_ = false;

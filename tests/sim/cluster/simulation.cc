@@ -296,11 +296,11 @@ class Simulation {
     using enum meta::Table;
     WaitUntil(
         [this] {
-          return DescribeRecords({kInode,          kEntry,          kExtent,        kChunk,         kOrphan,
-                                  kIntent,         kDecision,       kAction,        kTemporaryFile, kPurge,
-                                  kPurgeByObject,  kLock,           kPolicy,        kDeletion,      kDeletionQueue,
-                                  kLastLink,       kDetachedObject, kLayoutCleanup, kReclamation,   kOverflowParent,
-                                  kDirectoryLayout});
+          return DescribeRecords({kInode,           kEntry,          kExtent,        kChunk,         kOrphan,
+                                  kIntent,          kDecision,       kAction,        kTemporaryFile, kPurge,
+                                  kPurgeByObject,   kLock,           kPolicy,        kDeletion,      kDeletionQueue,
+                                  kLastLink,        kDetachedObject, kLayoutCleanup, kReclamation,   kOverflowParent,
+                                  kDirectoryLayout, kGroupChunk,     kDigest});
         },
         kBackgroundWorkTimeout);
     WaitUntil([this] { return DescribeLeftovers(); }, kBackgroundWorkTimeout);

@@ -8,6 +8,8 @@
 #include "archive/archive_client.h"
 #include "archive/archive_server.h"
 #include "archive/copy_descriptor.h"
+#include "archive/inventory_digest.h"
+#include "cluster/inventory_methods.h"
 #include "cluster/meta_methods.h"
 #include "cluster/placement.h"
 #include "common/checksum.h"
@@ -22,6 +24,7 @@ class FakeObjectShard {
   explicit FakeObjectShard(Network& network) : server_(network) {
     ServeConstantHistory(server_);
     server_.Register(methods::kListObjects, [this](const CallContext&, auto& request) { return List(request); });
+    server_.Register(methods::kListDigests, [this](const CallContext&, auto& request) { return List(request); });
     server_.Register(methods::kCheckObjects, [this](const CallContext&, auto& request) { return Check(request); });
     server_.Register(methods::kRelocateObjects, [this](const CallContext&, auto& request) { return Move(request); });
     server_.Register(methods::kDescribeObjects, [](const CallContext&, auto&) { return Describe(); });
@@ -29,14 +32,36 @@ class FakeObjectShard {
 
   std::map<Fid, pb::ArchiveObject> objects;
   std::set<Fid> garbage;  // Any other FID is pending.
+  bool has_digests = true;
 
  private:
   Task<Result<pb::ListObjectsResponse>> List(const pb::ListObjectsRequest& request) {
     pb::ListObjectsResponse page;
     for (auto entry = objects.upper_bound(request.after_fid()); entry != objects.end() && page.objects_size() < 100;
          ++entry) {
+      if (request.max_fid() != 0 && entry->first > request.max_fid()) break;
       *page.add_objects() = entry->second;
       page.set_last_fid(entry->first);
+    }
+    page.set_scanned_count(page.objects_size());
+    co_return page;
+  }
+
+  Task<Result<pb::ListDigestsResponse>> List(const pb::ListDigestsRequest& request) {
+    pb::ListDigestsResponse page;
+    page.set_is_indexed(has_digests);
+    for (const auto& [fid, object] : objects) {
+      const uint64_t range = GetDigestRange(fid);
+      if (!has_digests || range < request.first_range()) continue;
+      if (page.entries().empty() || page.entries().rbegin()->range() != range) {
+        if (page.entries_size() == 8) {
+          page.set_next_range(range);
+          break;
+        }
+        page.add_entries()->set_range(range);
+      }
+      AddToDigest(*page.mutable_entries()->rbegin()->mutable_digest(), ObjectId::FromProto(object.id()), object,
+                  ObjectUse::kNamed, 1);
     }
     co_return page;
   }

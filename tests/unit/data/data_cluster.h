@@ -7,7 +7,9 @@
 
 #include "cluster/chunk_placement.h"
 #include "cluster/cluster_map.h"
+#include "cluster/inventory_methods.h"
 #include "cluster/meta_methods.h"
+#include "common/coding.h"
 #include "data/chunk_client.h"
 #include "data/data_methods.h"
 #include "data/data_server.h"
@@ -21,7 +23,7 @@ class FakeChunkShard {
  public:
   explicit FakeChunkShard(Network& network) : server_(network) {
     server_.Register(methods::kFollowHistory, [this](const CallContext&, auto& claim) { return Follow(claim); });
-    server_.Register(methods::kListChunks, [this](const CallContext&, auto& request) { return List(request); });
+    server_.Register(methods::kListGroupChunks, [this](const CallContext&, auto& request) { return List(request); });
     server_.Register(methods::kReadChunkEvents, [this](const CallContext&, auto& request) { return Poll(request); });
     server_.Register(methods::kCheckChunks, [this](const CallContext&, auto& request) { return Check(request); });
     server_.Register(methods::kReportLostChunks, [this](const CallContext&, auto& request) { return Report(request); });
@@ -65,12 +67,14 @@ class FakeChunkShard {
     co_return response;
   }
 
-  Task<Result<pb::ListChunksResponse>> List(const pb::ListChunksRequest& request) {
-    pb::ListChunksResponse page;
-    for (auto id = live_.upper_bound(ChunkId::FromProto(request.after()));
-         id != live_.end() && page.chunks_size() < 100; ++id) {
-      *page.add_chunks() = id->ToProto();
+  Task<Result<pb::ListGroupChunksResponse>> List(const pb::ListGroupChunksRequest& request) {
+    pb::ListGroupChunksResponse page;
+    auto id = live_.upper_bound(ChunkId::FromProto(ParseStored<pb::ChunkId>(request.cursor())));
+    for (; id != live_.end() && page.chunks_size() < 100; ++id) {
+      if (std::ranges::binary_search(request.groups(), GetPlacementGroup(*id))) *page.add_chunks() = id->ToProto();
     }
+    if (id != live_.end()) page.set_cursor(page.chunks().rbegin()->SerializeAsString());
+    page.set_scanned_count(page.chunks_size());
     page.set_next_event_sequence(events_.size());
     co_return page;
   }

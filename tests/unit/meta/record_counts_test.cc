@@ -6,7 +6,7 @@
 namespace firn::meta {
 namespace {
 
-// A file of 40 bytes, in four extents with a chunk each.
+// An archived file of 40 bytes, in four extents with a chunk each.
 class RecordCountsTest : public StateMachineFixture {
  protected:
   RecordCountsTest() {
@@ -20,6 +20,14 @@ class RecordCountsTest : public StateMachineFixture {
       extent.set_length(10);
     }
     EXPECT_EQ(Apply(command).error(), pb::OK);
+    ShardState state(kFirstShard, store);
+    state.BeginEntry(++last_index, 0, command_version);
+    pb::Inode inode = *state.GetInode(fid);
+    inode.mutable_hsm()->mutable_object()->add_locations()->set_node(1);
+    state.PutInode(inode);
+    WriteBatch batch;
+    state.FinishEntry(batch);
+    machine.Reload();
   }
 
   ErrorCode VerifyStore() const {
@@ -73,7 +81,8 @@ TEST_P(MissingRecordTest, IsDetected) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Tables, MissingRecordTest,
-                         testing::Values(Table::kInode, Table::kEntry, Table::kExtent, Table::kChunk));
+                         testing::Values(Table::kInode, Table::kEntry, Table::kExtent, Table::kChunk,
+                                         Table::kGroupChunk, Table::kDigest));
 
 }  // namespace
 }  // namespace firn::meta
