@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from support.errors import get_errno
-from support.marks import expect_failure, requires_root
+from support.marks import requires_root
 from test_partial_rollback import create_directory_on_shard
 
 MOUNT_COUNT = 32
@@ -17,7 +17,6 @@ RANKS_PER_MOUNT = 8
 pytestmark = [requires_root, pytest.mark.cluster_options(shards=2, mounts=MOUNT_COUNT, meta_threads=2)]
 
 
-@expect_failure("each attempt is a transaction, and they run one at a time", strict=False, raises=AssertionError)
 def test_all_ranks_learn_that_a_directory_on_another_shard_is_not_empty(cluster):
     directory = create_directory_on_shard(cluster.mounts[0], 2)
     (directory / "file").touch()

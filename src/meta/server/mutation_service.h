@@ -7,7 +7,7 @@
 #include "meta/namespace/plan.h"
 #include "meta/server/import_guard.h"
 #include "meta/server/pending_targets.h"
-#include "meta/server/shared_readings.h"
+#include "meta/server/shared_transactions.h"
 #include "meta/server/tiering_service.h"
 #include "meta/server/transaction_coordinator.h"
 
@@ -35,6 +35,7 @@ class MutationService {
   Task<> WaitForOutdatedPages(uint64_t session_id, Fid fid, bool is_extension, TimePoint deadline);
   Task<Result<LeaderCore::Applied>> ReplaceAnyTarget(pb::Command& command, uint32_t age_ms);
   Task<Result<LeaderCore::Applied>> Execute(pb::Command& command, uint32_t age_ms);
+  Task<Result<LeaderCore::Applied>> RunTransaction(pb::Command& command, const pb::MoveTicket& ticket);
   Result<Plan> MakePlan(const pb::MutateCommand& command) const;
 
   // For work that precedes the log entry: a transaction, or the checks of a release. A client repeats a slow request,
@@ -51,7 +52,7 @@ class MutationService {
   ImportGuard imports_{core_.GetRouter().GetMapClient()};
   std::map<RequestKey, Notifier> running_attempts_;
   PendingTargets pending_targets_;
-  SharedReadings readings_;
+  SharedTransactions shared_transactions_{core_};
   bool is_disk_accepting_inline_data_ = false;
   // The file and the session of each change that waits in RecallAndExecute, and in WaitForOutdatedPages.
   std::multiset<std::pair<Fid, uint64_t>> blocked_changes_;

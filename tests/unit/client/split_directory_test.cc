@@ -200,6 +200,99 @@ TEST_P(BusyDirectoryTest, ConcurrentStatsNeedFewTransactions) {
 
 INSTANTIATE_TEST_SUITE_P(Removals, BusyDirectoryTest, testing::Bool());
 
+// Many ranks make the same call at once.
+class BurstTest : public SplitDirectoryTest {
+ protected:
+  static constexpr int kRankCount = 200;
+
+  // Returns the results by rank.
+  std::vector<ErrorCode> RunRanks(FunctionRef<Task<ErrorCode>(int rank)> make_call) {
+    filter_ = [this](const sim::Message& message) {
+      transaction_count_ += message.method == methods::kPrepare.id && message.response_status == nullptr &&
+                            message.reactor_key == counted_shard_;
+      return true;
+    };
+    std::vector<Task<ErrorCode>> calls;
+    calls.reserve(kRankCount);
+    for (int rank = 0; rank < kRankCount; ++rank) calls.push_back(make_call(rank));
+    return Run(second_, WhenAll(std::move(calls)));
+  }
+
+  Task<ErrorCode> RemoveDirectory(uint32_t uid) {
+    co_return (co_await second_->RemoveDirectory(Caller(uid, uid), kRootFid, "directory")).code();
+  }
+
+  Task<ErrorCode> ChangeMode(uint32_t uid, uint32_t mode) {
+    pb::SetAttributes change;
+    change.set_fid(directory_);
+    change.set_mode(mode);
+    const Result<pb::Attributes> result = co_await second_->SetAttributes(Caller(uid, uid), change);
+    if (result.ok()) EXPECT_EQ(result->mode(), S_IFDIR | mode);
+    co_return result.code();
+  }
+
+  ShardId counted_shard_ = kShardCount;
+  int transaction_count_ = 0;
+};
+
+TEST_F(BurstTest, RemovalsOfANonEmptyDirectoryOnAnotherShardShareTransactions) {
+  counted_shard_ = kOwnShard;
+  EXPECT_OK(Run(first_, CreateNode(first_, "file")));
+  EXPECT_EQ(RunRanks([this](int /*rank*/) { return RemoveDirectory(0); }), std::vector(kRankCount, pb::NOT_EMPTY));
+  EXPECT_LE(transaction_count_, kRankCount / 10);
+}
+
+TEST_F(BurstTest, RemovalsOfANonEmptySplitDirectoryShareTransactionsOnlyWithEqualCallers) {
+  EXPECT_OK(Split());
+  EXPECT_OK(Run(first_, CreateNode(first_, FindName(3))));
+  const std::vector<ErrorCode> results = RunRanks([this](int rank) { return RemoveDirectory(rank % 2 * 1000); });
+  for (int rank = 0; rank < kRankCount; ++rank)
+    EXPECT_EQ(results[rank], rank % 2 == 0 ? pb::NOT_EMPTY : pb::ACCESS_DENIED);
+  EXPECT_LE(transaction_count_, kRankCount / 10);
+}
+
+TEST_F(BurstTest, OneRankRemovesAnEmptySplitDirectory) {
+  EXPECT_OK(Split());
+  const std::vector<ErrorCode> results = RunRanks([this](int /*rank*/) { return RemoveDirectory(0); });
+  EXPECT_EQ(std::ranges::count(results, pb::OK), 1);
+  EXPECT_EQ(std::ranges::count(results, pb::NOT_FOUND), kRankCount - 1);
+  EXPECT_LE(transaction_count_, kRankCount / 10);
+}
+
+TEST_F(BurstTest, EqualModeChangesShareTransactions) {
+  EXPECT_OK(Split());
+  const std::vector<ErrorCode> results =
+      RunRanks([this](int rank) { return ChangeMode(rank % 4 == 3 ? 1000 : 0, rank % 2 == 0 ? 0750 : 0755); });
+  for (int rank = 0; rank < kRankCount; ++rank) EXPECT_EQ(results[rank], rank % 4 == 3 ? pb::NOT_PERMITTED : pb::OK);
+  EXPECT_LE(transaction_count_, kRankCount / 10);
+  const uint32_t mode = GetAttributes(first_).mode();
+  EXPECT_TRUE(mode == (S_IFDIR | 0750) || mode == (S_IFDIR | 0755)) << mode;
+}
+
+TEST_F(BurstTest, RepeatOfASharedModeChangeDoesNotUndoALaterOne) {
+  EXPECT_OK(Split());
+  bool drops_replies = true;
+  filter_ = [&](const sim::Message& message) {
+    const auto* response = static_cast<const pb::MutateResponse*>(message.body);
+    const bool is_reply = message.method == methods::kMutate.id && &message.target == second_.process;
+    return !(drops_replies && is_reply && message.response_status->ok() && response->has_attributes());
+  };
+  std::vector<Task<ErrorCode>> calls;
+  calls.reserve(10);
+  for (int rank = 0; rank < 10; ++rank) calls.push_back(ChangeMode(0, 0750));
+  const auto results = world_.Start(*second_.process, WhenAll(std::move(calls)));
+  world_.RunFor(500ms);
+  ASSERT_EQ(GetAttributes(first_).mode(), S_IFDIR | 0750);
+  pb::SetAttributes change;
+  change.set_fid(directory_);
+  change.set_mode(0700);
+  EXPECT_OK(Run(first_, first_->SetAttributes(root_, change)));
+  drops_replies = false;
+  ASSERT_TRUE(world_.RunUntil([&] { return results->has_value(); }, 30s));
+  EXPECT_EQ(**results, std::vector(10, pb::OK));
+  EXPECT_EQ(GetAttributes(first_).mode(), S_IFDIR | 0700);
+}
+
 TEST_F(SplitDirectoryTest, SplitWhoseLeaderFailsBeforeTheDecisionIsRepeated) {
   sim::Process& leader = GetLeader(kOwnShard);
   bool has_prepared = false;
