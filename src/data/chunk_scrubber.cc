@@ -17,6 +17,7 @@ constexpr double kCatchUpFactor = 4;  // A late pass reads at most this multiple
 constexpr size_t kMaxStreamCount = 64;
 constexpr size_t kMaxChunksPerStream = 128;
 constexpr uint64_t kCostPerStream = 16 * kMiB;
+constexpr Duration kSyncInterval = 1s;
 constexpr Duration kMinPassPause = 20s;
 constexpr Duration kMaxPassPause = 2min;
 
@@ -77,6 +78,10 @@ Task<bool> ChunkScrubber::RunStep() {
   store_.SetScrubCursor(is_last_step ? ChunkId{} : cursor);
   if (is_last_step) co_return false;
   schedule_.AddProgress(cost);
+  if (GetNow() >= next_sync_time_) {
+    next_sync_time_ = GetNow() + kSyncInterval;
+    std::ignore = co_await store_.GetIndexStore().Sync();  // A lost cursor only repeats some reads.
+  }
 
   const Duration max_pause =
       GetReadTime(cost, kStreamRate) * (schedule_.GetProgress() > kFastCost ? kSlowdownFactor : 1);

@@ -25,6 +25,7 @@ class ChunkScrubber {
 
   ChunkStore& store_;
   ScrubSchedule schedule_;
+  TimePoint next_sync_time_ = GetNow();
   uint64_t scrubbed_bytes_ = 0;
   TaskScope tasks_;
 };

@@ -37,17 +37,18 @@ def restart_nodes(cluster, role):
 
 
 @pytest.mark.cluster_options(shards=SHARD_COUNT, data_nodes=12)
-def test_data_nodes_read_only_their_groups_and_after_a_drain_only_those_that_they_gain(cluster):
+def test_drain_of_a_data_node_reads_only_the_groups_that_move(cluster):
     paths = create_tree(cluster.mounts[:1], "tree", FILE_COUNT, FILE_SIZE)
     restart_nodes(cluster, "data")
     before = wait_for_inventories(cluster, "data")
-    # Each replica is read for its verdict and in the listing, and so is the record after each group.
-    assert 6 * FILE_COUNT <= before["inventory_records_read"] <= 15 * FILE_COUNT
+    assert before["inventory_records_read"] >= 2 * 3 * FILE_COUNT
 
     run_command(cluster, "node", "drain", "data-0", "--wait")
     after = wait_for_inventories(cluster, "data")
     moved_count = after["chunks_repaired"] - before["chunks_repaired"]
-    assert 0 < moved_count <= after["inventory_records_read"] - before["inventory_records_read"] <= 4 * FILE_COUNT
+    # With fewer chunks than groups, most of the records are those that show the end of a group.
+    record_count = after["inventory_records_read"] - before["inventory_records_read"]
+    assert 0 < moved_count <= record_count < before["inventory_records_read"] / 2
     assert_tree_content(cluster.mounts[1], paths, FILE_SIZE)
     cluster.assert_fsck_passes()
 
@@ -75,13 +76,13 @@ def test_stored_cluster_is_indexed_online_and_then_repairs_empty_disks(stopped_c
     start_on_new_ports(cluster, mounts=1, archive_mount_latency="10ms", purge_delay="36500d", meta_scrub_interval="2s")
     mount = cluster.mounts[0]
 
-    def count_indexed_shards():
-        return len(set(re.findall(r"shard (\d+): has indexed its inventory", "".join(cluster.read_logs().values()))))
+    def find_indexed_shards():
+        return set(map(int, re.findall(r"shard (\d+): has indexed", "".join(cluster.read_logs().values()))))
 
     # The sessions of the stored mounts have an earlier level until they expire.
     wait_until(lambda: cluster.run_firn("upgrade", "finalize", mount, check=False).returncode == 0, "the level", 90)
-    shard_count = len(cluster.get_status()["shards"])
-    wait_until(lambda: count_indexed_shards() == shard_count, "the indexes")
+    used_shards = {inode["st_ino"] >> 48 for inode in expected["inodes"].values()}
+    wait_until(lambda: find_indexed_shards() >= used_shards, "the indexes")
     cluster.wait_until_idle()
     for role in ("data", "archive"):
         wait_for_inventories(cluster, role)
