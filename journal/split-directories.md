@@ -71,7 +71,21 @@ busy machine, one run each:
   `stat` calls need no transaction instead of 320.
 - **One transaction answers all requests that arrived before it began.** This covers mixed changes: 58 transactions instead of 320.
 
-`chmod` and `rmdir` by many ranks still queue. Sharing would need a list of changes in one transaction.
+## A burst of `rmdir` or `chmod`
+
+These ran one at a time too, but queued on the intents: each intent's end made every waiter propose again, so N callers cost about N^2/2 log entries.
+
+| Option | Verdict |
+| --- | --- |
+| Answer `ENOTEMPTY` from a read before any intent | Not built. The name and the parent's permissions are on one shard and the emptiness on another. Two reads miss a rename away and back between them, so it needs a watch on the name. It also does nothing for `chmod` |
+| A list of changes in one transaction | Not built. It is a new log entry, and so a feature level |
+| A queue at the coordinator, whose transaction also answers the equal requests that arrived before it began | Chosen. It is what the readings already did |
+
+Equal requests take effect at the same instant. That is right if the first has failed, since it changed nothing, or if it sets attributes, since a
+repeat changes nothing. Each sharer logs the result as its own reply, with the existing entry for a mutation without steps. Otherwise its repeat after a lost
+reply would undo a later `chmod`. Requests that differ, by user or by mode, still take a transaction each, but without the quadratic cost.
+
+MEASUREMENTS
 
 ## Triggers
 

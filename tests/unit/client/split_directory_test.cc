@@ -247,7 +247,7 @@ TEST_F(BurstTest, RemovalsOfANonEmptySplitDirectoryShareTransactionsOnlyWithEqua
   EXPECT_OK(Run(first_, CreateNode(first_, FindName(3))));
   const std::vector<ErrorCode> results = RunRanks([this](int rank) { return RemoveDirectory(rank % 2 * 1000); });
   for (int rank = 0; rank < kRankCount; ++rank)
-    EXPECT_EQ(results[rank], rank % 2 == 0 ? pb::NOT_EMPTY : pb::ACCESS_DENIED);
+    EXPECT_EQ(results[rank], rank % 2 == 0 ? pb::NOT_EMPTY : pb::NOT_PERMITTED);  // The root is sticky.
   EXPECT_LE(transaction_count_, kRankCount / 10);
 }
 

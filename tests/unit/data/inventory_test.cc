@@ -1,3 +1,4 @@
+#include "cluster/map_client.h"
 #include "unit/data/data_cluster.h"
 
 namespace firn {
