@@ -17,7 +17,7 @@ inline constexpr Method<pb::LookupRequest, pb::LookupResponse> kLookup{203, "Loo
 inline constexpr Method<pb::GetInodeRequest, pb::GetInodeResponse> kGetInode{204, "GetInode", kClientRole | kMetaRole,
                                                                              MethodKind::kQueueable};
 inline constexpr Method<pb::ReadDirectoryRequest, pb::ReadDirectoryResponse> kReadDirectory{
-    205, "ReadDirectory", kClientRole, MethodKind::kQueueable};
+    205, "ReadDirectory", kClientRole | kMetaRole, MethodKind::kQueueable};
 inline constexpr Method<pb::MutateRequest, pb::MutateResponse> kMutate{206, "Mutate", kClientRole,
                                                                        MethodKind::kQueueable};
 // Queueable, so that an overloaded shard answers the waiters of a bulk restore less often, with more outcomes each

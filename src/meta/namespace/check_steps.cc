@@ -196,6 +196,13 @@ void CheckSteps(ShardState& state, const pb::Credentials& caller, Steps& steps, 
   }
 }
 
+pb::CheckResults CheckNameRemoval(const ShardState& state, const pb::Credentials& caller,
+                                  const pb::Step::RemoveEntry& step) {
+  pb::CheckResults check_results;
+  StepChecker(state, caller, check_results).CheckRemoveEntry(step);
+  return check_results;
+}
+
 ErrorCode GetFinalError(pb::CheckResults& check_results) {
   for (const Fid fid : check_results.sticky_fids()) {
     if (std::ranges::find(check_results.owned_fids(), fid) == check_results.owned_fids().end()) {

@@ -31,6 +31,10 @@ ShardId GetStepShard(const pb::Step& step);
 // stores it in its step.
 void CheckSteps(ShardState& state, const pb::Credentials& caller, Steps& steps, pb::CheckResults& check_results);
 
+// What CheckSteps would find for `step`.
+pb::CheckResults CheckNameRemoval(const ShardState& state, const pb::Credentials& caller,
+                                  const pb::Step::RemoveEntry& step);
+
 // The outcome, once the steps of all shards have been checked.
 ErrorCode GetFinalError(pb::CheckResults& check_results);
 

@@ -7,6 +7,7 @@
 #include "meta/namespace/plan.h"
 #include "meta/server/import_guard.h"
 #include "meta/server/pending_targets.h"
+#include "meta/server/removal_precheck.h"
 #include "meta/server/shared_transactions.h"
 #include "meta/server/tiering_service.h"
 #include "meta/server/transaction_coordinator.h"
@@ -20,6 +21,8 @@ class MutationService {
                   TieringService& tiering);
 
   Task<Result<pb::MutateResponse>> Mutate(const CallContext& context, pb::MutateRequest& request);
+
+  void HandleEffects(const Effects& effects) { removals_.HandleEffects(effects); }
 
  private:
   using RequestKey = std::pair<uint64_t, uint64_t>;  // Session id and request id.
@@ -52,6 +55,7 @@ class MutationService {
   ImportGuard imports_{core_.GetRouter().GetMapClient()};
   std::map<RequestKey, Notifier> running_attempts_;
   PendingTargets pending_targets_;
+  RemovalPrecheck removals_{core_};
   SharedTransactions shared_transactions_{core_};
   bool is_disk_accepting_inline_data_ = false;
   // The file and the session of each change that waits in RecallAndExecute, and in WaitForOutdatedPages.

@@ -251,6 +251,40 @@ TEST_F(BurstTest, RemovalsOfANonEmptySplitDirectoryShareTransactionsOnlyWithEqua
   EXPECT_LE(transaction_count_, kRankCount / 10);
 }
 
+TEST_F(BurstTest, RepeatedRemovalsOfANonEmptyDirectoryTakeNoIntent) {
+  EXPECT_OK(Split());
+  const std::string name = FindName(3);
+  EXPECT_OK(Run(first_, CreateNode(first_, name)));
+  EXPECT_EQ(Run(second_, RemoveDirectory(0)), pb::NOT_EMPTY);
+  counted_shard_ = kOwnShard;
+  EXPECT_EQ(RunRanks([this](int /*rank*/) { return RemoveDirectory(0); }), std::vector(kRankCount, pb::NOT_EMPTY));
+  EXPECT_EQ(transaction_count_, 0);
+  EXPECT_OK(Run(first_, first_->Unlink(root_, directory_, name)));
+  EXPECT_EQ(Run(second_, RemoveDirectory(0)), pb::OK);
+}
+
+// The directory has a name in it only while it has another name itself.
+TEST_F(BurstTest, RemovalIsNotRefusedForANameThatExistedOnlyDuringARename) {
+  EXPECT_OK(Run(first_, CreateNode(first_, "file")));
+  EXPECT_EQ(Run(second_, RemoveDirectory(0)), pb::NOT_EMPTY);
+  EXPECT_OK(Run(first_, first_->Unlink(root_, directory_, "file")));
+  bool has_read = false;
+  world_.GetFabric().SetDelayFunction([&](const sim::Message& message) {
+    has_read |= message.method == methods::kReadDirectory.id;
+    return message.method == methods::kReadDirectory.id ? Duration(300ms) : 0ms;
+  });
+  const auto result = world_.Start(*second_.process, RemoveDirectory(0));
+  ASSERT_TRUE(world_.RunUntil([&] { return has_read; }, 5s));
+  EXPECT_OK(Run(first_, first_->Rename(root_, kRootFid, "directory", kRootFid, "other")));
+  EXPECT_OK(Run(first_, CreateNode(first_, "file")));
+  world_.RunFor(350ms);
+  EXPECT_OK(Run(first_, first_->Unlink(root_, directory_, "file")));
+  EXPECT_OK(Run(first_, first_->Rename(root_, kRootFid, "other", kRootFid, "directory")));
+  ASSERT_FALSE(result->has_value());
+  ASSERT_TRUE(world_.RunUntil([&] { return result->has_value(); }, 5s));
+  EXPECT_EQ(**result, pb::OK);
+}
+
 TEST_F(BurstTest, OneRankRemovesAnEmptySplitDirectory) {
   EXPECT_OK(Split());
   const std::vector<ErrorCode> results = RunRanks([this](int /*rank*/) { return RemoveDirectory(0); });
