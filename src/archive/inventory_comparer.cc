@@ -40,6 +40,7 @@ Task<Status> InventoryComparer::CompareShard(ShardId shard) {
   if (!store_.GetCatalog().HasDigests(shard)) {
     co_await RecomputeDigests(shard, migration_pacer_);
     store_.GetCatalog().SetHasDigests(shard);
+    std::ignore = co_await store_.GetCatalog().Sync();  // Otherwise the next start may compute them again.
   }
   // A copy whose volume is missing or truncated must be marked as bad first, which changes its digest.
   const Status volume_status = has_checked_volumes_ ? Status() : co_await watcher_.CheckVolumes();

@@ -65,6 +65,7 @@ Task<> VolumeScrubber::RunPasses() {
         if (status.code() == pb::UNAVAILABLE) co_await Sleep(kRepairRetryDelay);
       }
       FinishVolume(*volume);
+      std::ignore = co_await catalog.Sync();  // A lost cursor only repeats some reads.
       co_await Sleep(std::min(kPauseFactor * (GetNow() - start), schedule_.GetSlack(GetVolumeCount())));
     }
     if (catalog.GetSummary().scrub_cursor() != 0) catalog.SetScrubCursor(0);
