@@ -77,15 +77,29 @@ These ran one at a time too, but queued on the intents: each intent's end made e
 
 | Option | Verdict |
 | --- | --- |
-| Answer `ENOTEMPTY` from a read before any intent | Not built. The name and the parent's permissions are on one shard and the emptiness on another. Two reads miss a rename away and back between them, so it needs a watch on the name. It also does nothing for `chmod` |
 | A list of changes in one transaction | Not built. It is a new log entry, and so a feature level |
-| A queue at the coordinator, whose transaction also answers the equal requests that arrived before it began | Chosen. It is what the readings already did |
+| A queue at the coordinator, whose transaction also answers the equal requests that arrived before it began | Built. It is what the readings already did |
+| Answer `ENOTEMPTY` from reads, before any intent | Built, after the queue alone had failed for `rmdir` |
 
 Equal requests take effect at the same instant. That is right if the first has failed, since it changed nothing, or if it sets attributes, since a
 repeat changes nothing. Each sharer logs the result as its own reply, with the existing entry for a mutation without steps. Otherwise its repeat after a lost
 reply would undo a later `chmod`. Requests that differ, by user or by mode, still take a transaction each, but without the quadratic cost.
 
-MEASUREMENTS
+Calls and the longest call in 5 s, for 160 threads on 20 mounts and 16 shards, with a load average of 40 to 100:
+
+| Each thread repeats | Before, one run | With the queue, two runs | With the reads too, one run |
+| --- | --- | --- | --- |
+| `rmdir` of a non-empty split directory | 171; 11.8 s; 32 failed | 202 to 339; 7.6 to 8.9 s | 25,377; 0.3 s |
+| `chmod` to one mode | 710; 1.7 s | 1,976 to 6,315; 0.2 to 0.6 s | 994; 1.8 s, beside two other tests and the simulator |
+| `chmod` to 160 modes | 200; 11.8 s | 321 to 698; 2.5 to 5.6 s | 263; 6.6 s, likewise |
+
+The guess that sharing would also cure `rmdir` was wrong. Even a failing transaction revokes all leases of the directory, and the likely cause of the rest is
+that a kernel inside its own `rmdir` acknowledges that late. The reads revoke nothing. They run only after a removal of that directory has failed, so
+an ordinary `rmdir` has no further round trip. The name's shard watches the name and the parent's permissions while it reads the partitions.
+Checking them before and after would miss a rename away and back, during which the directory had a name in it.
+
+Mistakes on the way: the coordinator is the highest shard, not the name's. A check that gave up at an intent always met the previous attempt's, whose
+abort was still on its way. And the simulator found that a `RENAME_NOREPLACE` that only verifies two names was taken for an `rmdir`.
 
 ## Triggers
 

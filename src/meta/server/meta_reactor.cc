@@ -117,6 +117,9 @@ void MetaReactor::RegisterMethods() {
 
   MakeDispatcher<LockService>(&Leader::locks).Register(methods::kTestLock, &LockService::Test);
   MakeDispatcher<MutationService>(&Leader::mutations).Register(methods::kMutate, &MutationService::Mutate);
+  MakeDispatcher<RemovalPrecheck>([](Leader& leader) -> RemovalPrecheck& {
+    return leader.mutations.GetRemovals();
+  }).Register(methods::kCheckRemoval, &RemovalPrecheck::CheckRemoval);
   MakeDispatcher<TransactionCoordinator>(&Leader::transactions)
       .Register(methods::kResolve, &TransactionCoordinator::Resolve);
 

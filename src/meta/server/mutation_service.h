@@ -22,7 +22,7 @@ class MutationService {
 
   Task<Result<pb::MutateResponse>> Mutate(const CallContext& context, pb::MutateRequest& request);
 
-  void HandleEffects(const Effects& effects) { removals_.HandleEffects(effects); }
+  RemovalPrecheck& GetRemovals() { return removals_; }
 
  private:
   using RequestKey = std::pair<uint64_t, uint64_t>;  // Session id and request id.

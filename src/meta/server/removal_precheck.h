@@ -4,6 +4,15 @@
 #include <list>
 
 #include "meta/server/leader_core.h"
+#include "rpc/method.h"
+
+namespace firn::methods {
+
+// For the shard of the name that the request's first step removes. The result has the error NOT_EMPTY if that rmdir
+// would have failed with it at some instant of the call, and no error if that is unknown.
+inline constexpr Method<pb::PrepareRequest, pb::CheckResults> kCheckRemoval{372, "CheckRemoval", kMetaRole};
+
+}  // namespace firn::methods
 
 namespace firn::meta {
 
@@ -16,6 +25,7 @@ class RemovalPrecheck {
   // `command` removes a directory. Runs `transaction`, unless reads show that its result is NOT_EMPTY.
   Task<Result<LeaderCore::Applied>> Run(pb::Command& command, Task<Result<LeaderCore::Applied>> transaction);
 
+  Task<Result<pb::CheckResults>> CheckRemoval(const CallContext& context, const pb::PrepareRequest& request);
   void HandleEffects(const Effects& effects);
 
  private:
@@ -27,7 +37,7 @@ class RemovalPrecheck {
 
   Task<bool> IsRefusedAsNotEmpty(const pb::Credentials& caller, const pb::Step::RemoveEntry& step);
   // The attributes of a partition that had a name during the call, if the reads have found one.
-  Task<std::optional<pb::Attributes>> FindUsedPartition(Fid directory);
+  Task<std::optional<pb::Attributes>> FindUsedPartition(Fid directory, TimePoint deadline);
   Task<Result<pb::ReadDirectoryResponse>> ReadFirstName(Fid partition, TimePoint deadline);
 
   LeaderCore& core_;

@@ -87,7 +87,7 @@ void Shard::Apply(uint64_t index, std::string_view command_bytes, WriteBatch& ba
   if (!outcome.effects.changed_actions.empty()) leader_->coordinator->HandleEffects(outcome.effects);
   leader_->locks.HandleApplied(command, outcome.effects);
   leader_->splitter.HandleApplied(command);
-  leader_->mutations.HandleEffects(outcome.effects);
+  leader_->mutations.GetRemovals().HandleEffects(outcome.effects);
   leader_->tiering.HandleEffects(outcome.effects);
   leader_->orphans.HandleEffects(outcome.effects);
   leader_->undelete_marker.HandleEffects(outcome.effects);

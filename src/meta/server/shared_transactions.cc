@@ -32,9 +32,9 @@ std::string MakeSignature(const pb::MutateCommand& command) {
 }  // namespace
 
 Fid SharedTransactions::GetDirectory(const Steps& steps) {
-  if (std::ranges::any_of(steps, &pb::Step::has_add_entry)) return 0;
-  const pb::DirectoryEntry& removed = steps[0].remove_entry().entry();
-  return S_ISDIR(removed.type()) ? removed.fid() : steps[0].update_partition().update().fid();
+  const pb::Step::RemoveEntry& removal = steps[0].remove_entry();  // A rename begins with one too.
+  const bool is_rmdir = removal.is_deletion() && S_ISDIR(removal.entry().type());
+  return is_rmdir ? removal.entry().fid() : steps[0].update_partition().update().fid();
 }
 
 Task<Result<LeaderCore::Applied>> SharedTransactions::Run(pb::Command& command,

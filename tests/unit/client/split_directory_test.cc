@@ -285,6 +285,13 @@ TEST_F(BurstTest, RemovalIsNotRefusedForANameThatExistedOnlyDuringARename) {
   EXPECT_EQ(**result, pb::OK);
 }
 
+TEST_F(BurstTest, RenameOfADirectoryThatWasRefusedAsNotEmptyIsNoRemoval) {
+  EXPECT_OK(Run(first_, CreateNode(first_, "file")));
+  EXPECT_EQ(Run(second_, RemoveDirectory(0)), pb::NOT_EMPTY);
+  EXPECT_EQ(Run(first_, first_->Rename(root_, kRootFid, "directory", directory_, "file", /*no_replace=*/true)).code(),
+            pb::ALREADY_EXISTS);
+}
+
 TEST_F(BurstTest, OneRankRemovesAnEmptySplitDirectory) {
   EXPECT_OK(Split());
   const std::vector<ErrorCode> results = RunRanks([this](int /*rank*/) { return RemoveDirectory(0); });
