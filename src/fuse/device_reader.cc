@@ -27,7 +27,7 @@ constexpr int kMaxInspectionCount = 8;
 constexpr size_t kMaxDefaultThreadCount = 3;
 constexpr uint64_t kDefaultMinReplyRate = 5000;
 // A thread serves this many times the replies that make the loop half busy.
-constexpr uint64_t kThreadRateFactor = 4;
+constexpr uint64_t kThreadRateFactor = 2;
 constexpr uint64_t kMaxRepliesPerCallerChange = 8;
 constexpr Duration kMinStartPeriod = 20ms;
 constexpr Duration kAdjustmentPeriod = 100ms;
@@ -78,6 +78,7 @@ void DeviceReader::SetCacheEnabled(bool is_enabled) {
 
 void DeviceReader::JoinThreads() {
   delegation_.CancelAll();
+  output_.SetHasHelpers(false);
   {
     const std::lock_guard lock(read_mutex_);
     reading_thread_count_ = 0;
@@ -195,6 +196,7 @@ Task<> DeviceReader::DelegateToThreads(uint64_t reply_rate) {
     const uint64_t rate_of_each = kThreadRateFactor * options_.min_reply_rate;
     SetReadingThreadCount(std::min(1 + reply_rate / std::max<uint64_t>(rate_of_each, 1), options_.thread_count));
     co_await Sleep(kAdjustmentPeriod);
+    OutputThread::Drain();  // A thread may be blocked in /proc, on a caller that waits for one of these replies.
     reply_rate = TakeReplyRate();
   }
   SetReadingThreadCount(0);
@@ -204,6 +206,7 @@ Task<> DeviceReader::DelegateToThreads(uint64_t reply_rate) {
 
 void DeviceReader::SetReadingThreadCount(size_t count) {
   if (count == reading_thread_count_) return;
+  output_.SetHasHelpers(count > 0);
   while (threads_.size() < count)
     threads_.push_back(StartThread("firn-reader", [this, index = threads_.size()] { RunThread(index); }));
   const std::lock_guard lock(read_mutex_);
@@ -215,22 +218,48 @@ void DeviceReader::RunThread(size_t index) {
   const std::unique_ptr<fuse_in_header[]> buffer = AllocateBuffer();
   RaisePollingLimit();
   AdaptivePoller poller(LoopOptions::GetDefaultPollDuration());
-  const auto wait_for_event = [this](int timeout_milliseconds) {
-    epoll_event event = {};
-    return epoll_wait(thread_epoll_.Get(), &event, 1, timeout_milliseconds) > 0;
-  };
+  const auto may_read = [&] { return index < reading_thread_count_ || is_stopping_; };
+  output_.BeginHelping();
   while (true) {
+    RunOutputJobs();
     std::unique_lock lock(read_mutex_);
-    const auto may_read = [&] { return index < reading_thread_count_ || is_stopping_; };
     if (!may_read()) {
+      lock.unlock();
       // This thread may have taken the event of a request from the threads that still read.
       eventfd_write(rescan_event_.Get(), 1);
+      output_.EndHelping();
+      lock.lock();
       poller.RunSleep([&] { state_changed_.wait(lock, may_read); });
+      output_.BeginHelping();
     }
-    if (is_stopping_) return;
+    if (is_stopping_) break;
     const ReadResult result = ReadOnThread(buffer[0], std::move(lock));
-    if (result == ReadResult::kDisconnected) return;
-    if (result == ReadResult::kEmpty) poller.Wait([&] { return wait_for_event(0); }, [&] { wait_for_event(-1); });
+    if (result == ReadResult::kDisconnected) break;
+    if (result == ReadResult::kEmpty) WaitForEvent(poller);
+  }
+  output_.EndHelping();
+}
+
+// The loop's output advances the calls that hold kernel locks, so it goes before new requests.
+void DeviceReader::RunOutputJobs() {
+  while (output_.RunNextJob()) {
+  }
+}
+
+void DeviceReader::WaitForEvent(AdaptivePoller& poller) {
+  bool has_event = false;
+  const auto take_event = [&](int timeout_milliseconds) {
+    epoll_event event = {};
+    return has_event = epoll_wait(thread_epoll_.Get(), &event, 1, timeout_milliseconds) > 0;
+  };
+  const auto sleep = [&] {
+    output_.EndHelping();
+    take_event(-1);
+    output_.BeginHelping();
+  };
+  while (!has_event) {
+    RunOutputJobs();
+    poller.Wait([&] { return take_event(0) || output_.HasReadyJob(); }, sleep);
   }
 }
 

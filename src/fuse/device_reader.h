@@ -10,6 +10,7 @@
 #include "fuse/kernel/fuse_api.h"
 #include "fuse/kernel/reply_cache.h"
 #include "fuse/request_counts.h"
+#include "runtime/output_thread.h"
 #include "runtime/spinning_mutex.h"
 #include "runtime/system_loop.h"
 
@@ -27,8 +28,9 @@ struct ReaderOptions {
 };
 
 // Reads the requests from /dev/fuse, answers those that a ReplyCache covers, and passes the others to the current
-// loop in the kernel's order. While the cached replies would keep the loop busy, other threads do this. Otherwise the
-// loop does, which saves each request a wakeup. See journal/reader-threads.md.
+// loop in the kernel's order. While the cached replies would keep the loop busy, other threads do this, and run the
+// jobs of the loop's OutputThread. Otherwise the loop reads, which saves each request a wakeup. See
+// journal/reader-threads.md.
 class DeviceReader {
  public:
   // The descriptor of `session` is non-blocking. Both callbacks run on the loop.
@@ -64,12 +66,15 @@ class DeviceReader {
 
   // ---- For the threads.
   void RunThread(size_t index);
+  void RunOutputJobs();
+  void WaitForEvent(AdaptivePoller& poller);
   ReadResult ReadOnThread(fuse_in_header& buffer, std::unique_lock<SpinningMutex> lock);
   // Returns whether the queue was empty.
   bool QueueRequest(const fuse_in_header& request);
 
   fuse_session* const session_;
   ReplyCache& cache_;
+  OutputThread& output_ = *OutputThread::GetCurrent();
   Function<void(const fuse_buf&)> serve_request_;
   Function<void()> on_disconnection_;
   const ReaderOptions options_;

@@ -27,7 +27,7 @@ OutputThread::OutputThread() {
 OutputThread::~OutputThread() {
   Drain();
   is_stopping_ = true;
-  Wake();
+  WakeOwnThread();
   if (thread_.joinable()) thread_.join();
   current_output_thread = nullptr;
 }
@@ -35,7 +35,7 @@ OutputThread::~OutputThread() {
 OutputThread* OutputThread::GetCurrent() { return current_output_thread; }
 
 void OutputThread::Drain() {
-  if (const OutputThread* output = GetCurrent()) output->WaitUntilCompleted(output->state_ & ~kSleeping);
+  if (OutputThread* output = GetCurrent()) output->RunJobsUntil(output->submitted_count_);
 }
 
 bool OutputThread::ShouldOffload() {
@@ -43,45 +43,64 @@ bool OutputThread::ShouldOffload() {
   const Duration interval = std::min(now - std::exchange(last_output_time_, now), kMaxRecordedInterval);
   average_interval_ += (interval - average_interval_) / kAverageWeight;
   if (average_interval_ > kMaxAverageInterval) return false;
-  if ((state_.load(std::memory_order_relaxed) & kSleeping) == 0) return true;
-  if (now >= next_wakeup_time_) {
+  if (awake_thread_count_.load(std::memory_order_relaxed) > 0) return true;
+  if (!has_helpers_ && now >= next_wakeup_time_) {
     next_wakeup_time_ = now + kMinWakeupInterval;
-    Wake();
-    if (!thread_.joinable()) thread_ = StartThread("firn-output", [this] { RunJobs(); });
+    WakeOwnThread();
+    if (!thread_.joinable()) thread_ = StartThread("firn-output", [this] { RunOwnThread(); });
   }
   return false;
 }
 
 void OutputThread::Submit(Function<void()> job) {
-  uint64_t count = state_ & ~kSleeping;
-  if (count >= kCapacity) WaitUntilCompleted(count - kCapacity + 1);
-  Function<void()>& slot = jobs_[count % kCapacity];
-  slot = std::move(job);
-  if (!state_.compare_exchange_strong(count, count + 1)) std::exchange(slot, nullptr)();
+  const uint64_t count = submitted_count_.load(std::memory_order_relaxed);
+  if (count >= kCapacity) RunJobsUntil(count - kCapacity + 1);
+  jobs_[count % kCapacity] = std::move(job);
+  submitted_count_ = count + 1;
+  // EndHelping changes and reads these in the opposite order, so at least one side runs the job.
+  if (awake_thread_count_ == 0) RunJobsUntil(count + 1);
 }
 
-void OutputThread::Wake() {
-  state_ &= ~kSleeping;
-  state_.notify_one();
+void OutputThread::EndHelping() {
+  if (--awake_thread_count_ == 0) RunJobsUntil(submitted_count_);
 }
 
-void OutputThread::WaitUntilCompleted(uint64_t count) const {
-  while (completed_count_ < count) sched_yield();
-  DiscardClockReading();
+bool OutputThread::RunNextJob() {
+  if (!HasReadyJob() || is_job_running_.exchange(true)) return false;
+  const uint64_t count = completed_count_;
+  const bool has_job = count < submitted_count_;
+  if (has_job) {
+    jobs_[count % kCapacity]();
+    completed_count_ = count + 1;
+  }
+  is_job_running_ = false;
+  return has_job;
 }
 
-void OutputThread::RunJobs() {
+void OutputThread::WakeOwnThread() {
+  is_wakeup_requested_ = true;
+  is_wakeup_requested_.notify_one();
+}
+
+// The other threads may have lost their cores.
+void OutputThread::RunJobsUntil(uint64_t completed_count) {
+  while (completed_count_ < completed_count) {
+    if (!RunNextJob()) sched_yield();
+    DiscardClockReading();
+  }
+}
+
+void OutputThread::RunOwnThread() {
   RaisePollingLimit();
   AdaptivePoller poller(LoopOptions::GetDefaultPollDuration());
-  for (uint64_t count = 0; !is_stopping_;) {
-    if ((state_ & ~kSleeping) > count) {
-      jobs_[count % kCapacity]();
-      completed_count_ = ++count;
-    } else if (!poller.PollUnlessSuspended([&] { return state_ != count; }) || (state_ & kSleeping) != 0) {
-      uint64_t expected = count;
-      state_.compare_exchange_strong(expected, count | kSleeping);
-      if (!is_stopping_) poller.RunSleep([&] { state_.wait(count | kSleeping); });
+  while (true) {
+    poller.RunSleep([this] { is_wakeup_requested_.wait(false); });
+    is_wakeup_requested_ = false;
+    if (is_stopping_) return;
+    BeginHelping();
+    while (!has_helpers_ && (RunNextJob() || poller.PollUnlessSuspended([this] { return HasReadyJob(); }))) {
     }
+    EndHelping();
   }
 }
 

@@ -24,6 +24,38 @@ TEST(OutputThreadTest, JobsRunOnceAndInOrderWhileTheThreadSleepsAndWakes) {
   EXPECT_EQ(results, expected);
 }
 
+TEST(OutputThreadTest, JobsRunInOrderAndWithoutADrainWhileHelpersComeAndGo) {
+  constexpr int kJobCount = 20000;
+  OutputThread output;
+  output.SetHasHelpers(true);
+  std::atomic<int> completed_count = 0;
+  const auto help = [&](const std::stop_token& token) {
+    while (!token.stop_requested()) {
+      output.BeginHelping();
+      for (int count = 0; count < 8; ++count) output.RunNextJob();
+      output.EndHelping();
+      std::this_thread::yield();
+    }
+  };
+  {
+    const std::array helpers = {std::jthread(help), std::jthread(help)};
+    for (int index = 0; index < kJobCount; ++index)
+      output.Submit([&completed_count, index] { EXPECT_EQ(completed_count++, index); });
+  }
+  EXPECT_EQ(completed_count, kJobCount);
+}
+
+TEST(OutputThreadTest, DrainRunsTheJobsOfAStalledHelper) {
+  OutputThread output;
+  output.BeginHelping();
+  bool has_run = false;
+  output.Submit([&has_run] { has_run = true; });
+  EXPECT_FALSE(has_run);
+  OutputThread::Drain();
+  EXPECT_TRUE(has_run);
+  output.EndHelping();
+}
+
 Task<> EchoSmallMessages(Network& network, std::promise<void>& all_sent) {
   constexpr int kMessageCount = 8000;
   int intact_count = 0;
