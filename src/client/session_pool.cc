@@ -66,6 +66,7 @@ Task<Result<pb::MutateResponse>> SessionPool::Mutate(const Caller& caller, pb::M
   }
   const Fid removed_fid = FindRemovedFile(mutation);
   if (removed_fid != 0) GetCache(removed_fid).BeginRemoval(removed_fid);
+  if (removed_fid != 0 && GetOptions().observer != nullptr) GetOptions().observer->RecordOwnRemoval(removed_fid);
   bool is_outcome_known = false;
   const absl::Cleanup end_removal = [&] {
     if (removed_fid == 0) return;

@@ -41,6 +41,8 @@ class CacheObserver {
   }
   // See Revocation.is_page_query.
   virtual Task<pb::PageState> WaitForContent(Fid /*fid*/) { co_return pb::PageState(); }
+  // This client is about to remove or rename the file `fid`. The shard does not revoke its brief lease for that.
+  virtual void RecordOwnRemoval(Fid /*fid*/) {}
   // The shard knows this client's handles again. It may not have reported earlier changes of their content.
   virtual void RecordAttach(ShardId /*shard*/) {}
   // Another client has changed the owner or the group of `fid`. Unlike the others, this task may read the inode.

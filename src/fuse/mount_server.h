@@ -27,6 +27,7 @@ class KernelObserver : public CacheObserver {
                                         std::vector<pb::ByteRange> changed_ranges) override {
     return page_cache_.invalidator.InvalidateContent(fid, version, std::move(changed_ranges));
   }
+  void RecordOwnRemoval(Fid fid) override { kernel_cache_.EraseFileStatus(fid); }
   void RecordAttach(ShardId shard) override {
     if (handlers_) handlers_->contents.StartShardRefresh(shard);
   }

@@ -140,7 +140,8 @@ MOUNT_BUGS = {
         "call.IsUnknown() || call.LocksParent()",
         "true",
     ),
-    "cached_status_kept": ("fuse/kernel/kernel_cache.cc", "  EraseCheckStatus(fid);\n  reply_cache_", "reply_cache_"),
+    "cached_status_kept": ("fuse/kernel/kernel_cache.cc", "EraseCheckStatus(fid);\n  reply_cache_", "reply_cache_"),
+    "cached_file_status_kept": ("fuse/kernel/kernel_cache.cc", "reply_cache_.EraseFileStatus(lease.fid());", ""),
     "cached_acl_kept": ("fuse/kernel/kernel_cache.cc", "reply_cache_.EraseAcl(fid);", ""),
     "cached_reply_never_expires": ("fuse/kernel/reply_cache.cc", "now >= entry.expiry ||", "now == kNoDeadline ||"),
     "lock_queue_not_drained": (

@@ -105,6 +105,38 @@ def test_status_of_a_directory_with_cached_checks_is_current(cluster):
             assert (mount.path / "busy").stat().st_nlink == 3 + index
 
 
+def overwrite_file(path):
+    with path.open("r+b") as file:
+        file.write(b"longer")
+
+
+FILE_CHANGES = {
+    "write": (overwrite_file, "st_size"),
+    "truncate": (lambda path: os.truncate(path, 0), "st_size"),
+    "chmod": (lambda path: path.chmod(0o600), "st_mode"),
+    "link": (lambda path: os.link(path, path.with_suffix(".link")), "st_nlink"),
+    "rename": (lambda path: path.rename(path.with_suffix(".renamed")), "st_ctime_ns"),
+    "unlink": (lambda path: path.with_suffix(".second").unlink(), "st_nlink"),
+}
+
+
+def test_status_after_a_lookup_includes_a_later_change(cluster):
+    """An open with O_PATH sends only the LOOKUP, so the change lies between that and the GETATTR."""
+    mount = start_mount(cluster)
+    with run_callers(cluster.mounts[0] / "busy"), concurrent.futures.ThreadPoolExecutor(1) as executor:
+        for index, (name, (change, field)) in enumerate([*FILE_CHANGES.items()] * ROUND_COUNT):
+            path = cluster.mounts[0] / f"busy/{index}"
+            path.write_bytes(b"data")
+            os.link(path, path.with_suffix(".second"))
+            old_value = getattr(path.stat(), field)
+            descriptor = os.open(mount.path / "busy" / path.name, os.O_PATH)
+            changing_mount = cluster.mounts[index // len(FILE_CHANGES) % 2]
+            executor.submit(change, changing_mount / "busy" / path.name).result()
+            status = os.fstat(descriptor)
+            os.close(descriptor)
+            assert getattr(status, field) != old_value, (name, changing_mount)
+
+
 def test_most_checks_of_a_changing_directory_reach_no_handler(cluster):
     mount = start_mount(cluster)
 

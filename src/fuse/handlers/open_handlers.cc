@@ -89,6 +89,7 @@ Task<Status> OpenHandlers::AddFile(const Request& request, OpenedFile& file, fus
                          .is_executed = (info.flags & kExecuteFlag) != 0,
                          .writeback_errors = writeback_errors_.OpenDescriptor(file.attributes.fid())};
   if (cache.is_readable && cache.is_writable) mapping_registry_.AddHandle();
+  replier_.EraseFileStatus(file.attributes.fid());
   const Result<bool> keeps_pages =
       co_await page_cache_.replies.PrepareOpen(file.attributes, cache, kind, request.GetThread());
   if (!keeps_pages.ok()) {

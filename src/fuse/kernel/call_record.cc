@@ -3,6 +3,7 @@
 namespace firn {
 
 Duration CallRecord::RecordRequest(TimePoint now) {
+  if (excluded_source_ != 0) ExcludeSource(excluded_source_.exchange(0));
   // Permission checks can precede the lookup that finds out the retried call.
   is_final_request_expected_ = std::exchange(is_first_request_expected_, false) || IsFinalRequestExpected();
   if (is_final_request_expected_ && now < inode_retry_deadline_) inode_retry_end_ = now + kInodeRetryDuration;

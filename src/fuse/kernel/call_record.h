@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <array>
+#include <atomic>
 #include <memory>
 #include <optional>
 
@@ -73,6 +74,8 @@ class CallRecord : public std::enable_shared_from_this<CallRecord> {
   void ClearLookups() { last_lookup_ = lookup_of_previous_name_ = {}; }
   // For evidence that no running rename has looked up `fid` as its source.
   void ExcludeSource(Fid fid);
+  // The same from any thread, with effect from this thread's next request.
+  void ExcludeSourceLater(Fid fid) { excluded_source_ = fid; }
   const LookupResult* FindLookup(const EntryKey& key) const;
   // The last lookup of a name other than `key`.
   const LookupResult& GetLookupBefore(const EntryKey& key) const {
@@ -198,6 +201,7 @@ class CallRecord : public std::enable_shared_from_this<CallRecord> {
   // The kernel looks up a name twice if it has an outdated dentry, and the answers can differ.
   LookupResult last_lookup_;
   LookupResult lookup_of_previous_name_;
+  std::atomic<Fid> excluded_source_ = 0;
   std::optional<Change> retried_change_;
   struct RefusedRetry {
     Change change;

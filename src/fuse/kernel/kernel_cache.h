@@ -97,6 +97,10 @@ class KernelCache final : public CacheObserver {
   // GrantAttributes for a directory with a leased name, apart from a lease on its times.
   void CacheAccessAcl(Node node, std::optional<std::string_view> acl, TimePoint lease_expiry);
   void CacheCheckStatus(Node node, const struct stat& status, TimePoint lease_expiry);
+  // For a lookup of a closed regular file whose lease is too short for a timeout.
+  void CacheFileStatus(Fid fid, CallRecord& call, const struct stat& status, TimePoint lease_expiry);
+  // For what changes a file before a revocation, or without one.
+  void EraseFileStatus(Fid fid) { reply_cache_.EraseFileStatus(fid); }
   // For a GETATTR that the ReplyCache has not answered.
   void EraseCheckStatus(Node node) { directory_times_.RecordChecks(node, reply_cache_.EraseCheckStatus(node)); }
 
@@ -104,6 +108,7 @@ class KernelCache final : public CacheObserver {
   void RecordEviction(Fid fid) {
     attributes_.erase(fid);
     EraseCheckStatus(fid);
+    EraseFileStatus(fid);
   }
 
   // For an open of `fid` or a lookup in it. A thread without CPU may have created the inode after its invalidation.

@@ -22,7 +22,9 @@ bool IsConcurrent(const KernelCache::RevokedEntry& entry, const CallRecord& call
 }
 
 // The thread may have taken a name from the kernel's cache, and then have got no CPU until that name's lease ended.
-bool MayHaveStalled(const CallRecord& call) { return GetNow() - call.reply_time > kLeaseMargin; }
+bool MayHaveStalled(const CallRecord& call, const ReplyCache& cache) {
+  return GetNow() - std::max(call.reply_time, cache.GetReplyTime(call.GetThread())) > kLeaseMargin;
+}
 
 // A retry uses no cached dentry.
 bool IsRetriedLookup(const CallRecord& call, const EntryKey& key) {
@@ -35,9 +37,9 @@ bool LookupGuard::NeedsCheck(CallRecord& call, const EntryKey& key, const pb::At
   if (call.stale_lookup || call.HasUnidentifiedRetry(key) || call.FindRefusedRetry(key) != nullptr ||
       loops_.NeedsCheck(key))
     return true;
-  return attributes != nullptr &&
-         (call.IsRetryOfRemoval(key) || MayHaveLostSource(call, key, attributes->fid()) ||
-          FindLostCachedName(call, key, attributes->fid()) || HasConcurrentRevocation(call) || MayHaveStalled(call));
+  return attributes != nullptr && (call.IsRetryOfRemoval(key) || MayHaveLostSource(call, key, attributes->fid()) ||
+                                   FindLostCachedName(call, key, attributes->fid()) || HasConcurrentRevocation(call) ||
+                                   MayHaveStalled(call, kernel_cache_.GetReplyCache()));
 }
 
 Task<LookupGuard::Reply> LookupGuard::ChooseReply(CallRecord& call, EntryKey key, const pb::Attributes* attributes) {
@@ -113,7 +115,7 @@ bool LookupGuard::HasConcurrentRevocation(const CallRecord& call) const {
 
 Task<> LookupGuard::RecordCachedSource(CallRecord& call, const EntryKey& key, Fid fid) {
   std::optional<EntryKey> source = FindLostCachedName(call, key, fid);
-  const bool may_have_stalled = MayHaveStalled(call);
+  const bool may_have_stalled = MayHaveStalled(call, kernel_cache_.GetReplyCache());
   if (!source && !HasConcurrentRevocation(call) && !may_have_stalled) co_return;
   const std::optional<RenamedNames> names = co_await ReadRenamedNames(call.GetThread());
   if (!names || !names->target.MayBe(key)) co_return;

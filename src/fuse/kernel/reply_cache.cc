@@ -11,6 +11,8 @@ namespace firn {
 namespace {
 
 constexpr Duration kSweepInterval = 4s;
+constexpr size_t kFileSlotCount = 256;
+constexpr int kThreadIdBitCount = 23;  // The kernel's largest id is 2^22.
 
 // It has no timeout.
 fuse_attr_out ToAttributeReply(const struct stat& status) {
@@ -44,11 +46,29 @@ std::optional<ReplyCache::Reply> ReplyCache::FindReply(const fuse_in_header& req
                                                        int max_inspection_count) {
   const auto thread = static_cast<pid_t>(request.pid);
   if (!IsCacheable(request) || thread == 0 || LoopbackCall::IsThreadOfAnyCall(thread)) return std::nullopt;
-  if (request.opcode == FUSE_GETATTR) {
-    if ((GetBody<fuse_getattr_in>(request).getattr_flags & FUSE_GETATTR_FH) != 0) return std::nullopt;
-    std::optional<Reply> reply = UseEntry(check_statuses_, request, now);
-    return reply && check_detector_.InspectThread(thread, max_inspection_count) == true ? reply : std::nullopt;
-  }
+  std::optional<Reply> reply =
+      request.opcode == FUSE_GETATTR ? FindAttributes(request, now, max_inspection_count) : FindAcl(request, now);
+  const auto milliseconds = static_cast<uint64_t>(now.time_since_epoch() / 1ms);
+  if (reply) reply_times_[request.pid % reply_times_.size()] = milliseconds << kThreadIdBitCount | request.pid;
+  return reply;
+}
+
+TimePoint ReplyCache::GetReplyTime(pid_t thread) const {
+  const uint64_t record = reply_times_[thread % reply_times_.size()];
+  const bool is_own = std::cmp_equal(record & ((1U << kThreadIdBitCount) - 1), thread);
+  return is_own ? TimePoint(std::chrono::milliseconds(record >> kThreadIdBitCount)) : TimePoint();
+}
+
+std::optional<ReplyCache::Reply> ReplyCache::FindAttributes(const fuse_in_header& request, TimePoint now,
+                                                            int max_inspection_count) {
+  if ((GetBody<fuse_getattr_in>(request).getattr_flags & FUSE_GETATTR_FH) != 0) return std::nullopt;
+  if (std::optional<Reply> reply = UseFileStatus(request, now)) return reply;
+  std::optional<Reply> reply = UseEntry(check_statuses_, request, now);
+  const auto thread = static_cast<pid_t>(request.pid);
+  return reply && check_detector_.InspectThread(thread, max_inspection_count) == true ? reply : std::nullopt;
+}
+
+std::optional<ReplyCache::Reply> ReplyCache::FindAcl(const fuse_in_header& request, TimePoint now) {
   const auto& arguments = GetBody<fuse_getxattr_in>(request);
   if (arguments.size == 0 || reinterpret_cast<const char*>(&arguments + 1) != kAccessAclName) return std::nullopt;
   std::optional<Reply> reply = UseEntry(acls_, request, now);
@@ -83,10 +103,44 @@ uint32_t ReplyCache::EraseCheckStatus(Node node) {
   return check_statuses_.extract(node).mapped().use_count;
 }
 
+ReplyCache::FileStatus* ReplyCache::FindFileSlot(Fid fid) {
+  // The index does not depend on the process, because a seed must reproduce its simulation.
+  return file_statuses_.empty() ? nullptr : &file_statuses_[(fid + GetShard(fid) * 37) % kFileSlotCount];
+}
+
+std::optional<ReplyCache::Reply> ReplyCache::UseFileStatus(const fuse_in_header& request, TimePoint now) {
+  const std::lock_guard lock(mutex_);
+  FileStatus* slot = FindFileSlot(request.nodeid);
+  if (slot == nullptr || slot->fid != request.nodeid || slot->is_used ||
+      std::cmp_not_equal(slot->call->GetThread(), request.pid) || now >= slot->expiry)
+    return std::nullopt;
+  slot->is_used = true;
+  slot->call->ExcludeSourceLater(slot->fid);  // No other request lies between the two lookups of a rename.
+  return MakeReply(std::as_bytes(std::span(&slot->body, 1)));
+}
+
+void ReplyCache::StoreFileStatus(Fid fid, CallRecord& call, const struct stat& status, TimePoint expiry) {
+  const std::lock_guard lock(mutex_);
+  file_statuses_.resize(kFileSlotCount);
+  *FindFileSlot(fid) = {fid, call.shared_from_this(), /*is_used=*/false, expiry, ToAttributeReply(status)};
+}
+
+void ReplyCache::EraseFileStatus(Fid fid) {
+  FileStatus* slot = FindFileSlot(fid);
+  if (slot == nullptr || slot->fid != fid) return;
+  const std::lock_guard lock(mutex_);
+  slot->fid = 0;
+}
+
 void ReplyCache::StoreAcl(Node node, std::optional<std::string_view> acl, TimePoint expiry) {
   Reply reply = acl ? MakeReply(std::as_bytes(std::span(*acl))) : Reply{.error_number = ENODATA};
   const std::lock_guard lock(mutex_);
   acls_[node] = {std::move(reply), expiry};
+}
+
+void ReplyCache::ExtendAcl(Node node, TimePoint expiry) {
+  const std::lock_guard lock(mutex_);
+  if (const auto entry = acls_.find(node); entry != acls_.end()) entry->second.expiry = expiry;
 }
 
 void ReplyCache::EraseAcl(Node node) {
@@ -99,6 +153,7 @@ void ReplyCache::Clear() {
   const std::lock_guard lock(mutex_);
   check_statuses_.clear();
   acls_.clear();
+  file_statuses_.clear();
 }
 
 }  // namespace firn
