@@ -24,7 +24,7 @@ constexpr size_t kMaxQueueSize = 4 * kMiB;
 // A request can be read a few microseconds before its thread sleeps.
 constexpr int kMaxInspectionCount = 8;
 
-constexpr size_t kMaxDefaultThreadCount = 3;
+constexpr size_t kMaxDefaultThreadCount = 2;
 constexpr uint64_t kDefaultMinReplyRate = 5000;
 // A thread serves this many times the replies that make the loop half busy.
 constexpr uint64_t kThreadRateFactor = 2;

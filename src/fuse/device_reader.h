@@ -17,7 +17,7 @@
 namespace firn {
 
 struct ReaderOptions {
-  // The maximum. The default is a quarter of the cores and at most 3, or FIRN_READER_THREADS from the environment.
+  // The maximum. The default is a quarter of the cores and at most 2, or FIRN_READER_THREADS from the environment.
   size_t thread_count = GetDefaultThreadCount();
   // The threads start at this many cached replies a second to concurrent callers, and stop below half of it. The
   // default, or FIRN_READER_MIN_RATE from the environment, is the rate at which the loop is half busy.
