@@ -22,7 +22,7 @@ BUGS = {
     ),
     "read_lease_never_ends": ("raft/leader.cc", "&& now < lease_end_;", "&& now < kNoDeadline;"),
     "chunk_not_synced": ("data/segment_writer.cc", "shared_file_->WriteAndSync(", "shared_file_->Write("),
-    "chunk_checksum_skipped": ("data/chunk_store.cc", "if (!VerifyBlocks(record, first_block, *data))", "if (false)"),
+    "chunk_checksum_skipped": ("data/segment_store.cc", "if (!VerifyBlocks(record, first_block, *data))", "if (false)"),
     "archive_not_synced": ("archive/simulated/volume_files.cc", "co_await writable.file->Sync()", "Status()"),
     "volume_erased_before_repack": (
         "archive/catalog.cc",
