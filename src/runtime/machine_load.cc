@@ -12,7 +12,7 @@ namespace firn {
 namespace {
 
 constexpr long kDefaultLimitPercent = 50;
-constexpr long kRaisedLimitPercent = 80;
+constexpr long kRaisedLimitPercent = 120;
 constexpr Duration kSampleInterval = 2ms;
 // A sample weighs as much as the share of this time that has passed since the previous one.
 constexpr Duration kAveragingDuration = 8ms;

@@ -9,7 +9,8 @@ namespace firn {
 // Opens /proc/loadavg, unless it is open. Without that file no thread polls.
 void OpenMachineLoad();
 
-// Lets the calling thread poll until 80% of the cores are in use, instead of 50%. For one that many callers wait for.
+// Lets the calling thread poll until 120% as many threads are runnable as there are cores, instead of 50%. For one that
+// many callers wait for. The count includes the callers that it has just woken; see journal/main-job-tail.md.
 void RaisePollingLimit();
 
 // A busy thread has the raised limit too, because each wakeup that it saves costs little polling.
