@@ -37,6 +37,18 @@ Task<Status> RewritePrefix(File& file, uint64_t length) {
   co_return co_await file.WriteAndSync(0, std::move(*content));
 }
 
+// The page faults of a whole segment would stop the loop for up to 25 ms, so it serves requests between the slices.
+Task<std::string> MakeZeros(size_t size) {
+  constexpr size_t kSliceSize = 64 * kKiB;
+  std::string zeros;
+  zeros.reserve(size);
+  while (true) {
+    zeros.resize(std::min(size, zeros.size() + kSliceSize));
+    if (zeros.size() == size) co_return zeros;
+    co_await Sleep(0s);
+  }
+}
+
 }  // namespace
 
 Task<Result<std::unique_ptr<WriteAheadLog>>> WriteAheadLog::Open(Environment& environment) {
@@ -110,7 +122,7 @@ Task<Status> WriteAheadLog::CreateSegment() {
   const std::string path = fmt::format("{}/{:06}{}", kDirectory, next_file_number_++, kSuffix);
   const Result<std::shared_ptr<File>> file = co_await disk.OpenFile(path, Disk::OpenMode::kCreate);
   FIRN_CO_RETURN_IF_ERROR(file);
-  Status status = co_await (*file)->WriteAndSync(0, std::string(environment_.config.wal_segment_size, '\0'));
+  Status status = co_await (*file)->WriteAndSync(0, co_await MakeZeros(environment_.config.wal_segment_size));
   if (status.ok()) status = co_await disk.SyncDirectory(kDirectory);
   if (!status.ok()) {
     std::ignore = co_await disk.RemoveFile(path);  // Otherwise the next recovery removes or uses it.
