@@ -42,7 +42,7 @@ Task<> LookupHandler::Lookup(fuse_req_t handle, EntryKey key) {
     co_return co_await LookupForRefresher(request, std::move(key), *node);
   }
   if (collector_.IsOwnThread(request.GetThread())) {
-    const std::optional<int> error_number = collector_.FindLookupError(key);
+    const std::optional<int> error_number = collector_.FindLookupError(request.GetThread(), key);
     if (!error_number) co_return co_await LookupOwnDirectory(request, std::move(key));
     if (*error_number == ENOENT) nodes_.RecordEntry(key, 0);
     co_return request.ReplyErrno(*error_number);
