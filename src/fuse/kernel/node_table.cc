@@ -40,12 +40,8 @@ std::optional<Node> NodeTable::FindDirectory(const std::filesystem::path& path) 
 }
 
 absl::InlinedVector<Node, 1> NodeTable::FindNodes(const EntryKey& key) const {
-  absl::InlinedVector<Node, 1> nodes;
-  for (auto entry = nodes_by_key_.lower_bound({key, 0}); entry != nodes_by_key_.end() && entry->first.first == key;
-       ++entry) {
-    nodes.push_back(entry->second);
-  }
-  return nodes;
+  const auto nodes = nodes_by_key_.find(key);
+  return nodes != nodes_by_key_.end() ? nodes->second : absl::InlinedVector<Node, 1>();
 }
 
 absl::InlinedVector<Node, 1> NodeTable::FindNodesByFid(const EntryKey& name) const {
@@ -70,12 +66,15 @@ Node NodeTable::AddAlias(Fid fid) {
 }
 
 Node NodeTable::AddDirectory(const EntryKey& key, Fid fid) {
-  Node& node = nodes_by_key_[{key, fid}];
-  if (node == 0) {
-    node = nodes_.contains(fid) ? AddAlias(fid) : fid;
-    nodes_[node] = {.fid = fid, .key = key, .location = key};
+  for (const Node node : FindNodes(key)) {
+    if (Record& record = nodes_.at(node); record.fid == fid) {
+      ++record.lookup_count;
+      return node;
+    }
   }
-  ++nodes_.at(node).lookup_count;
+  const Node node = nodes_.contains(fid) ? AddAlias(fid) : fid;
+  nodes_[node] = {.fid = fid, .lookup_count = 1};
+  SetKey(node, key);
   return node;
 }
 
@@ -110,17 +109,15 @@ void NodeTable::Forget(Node node, uint64_t lookup_count) {
   Record& record = position->second;
   record.lookup_count -= std::min(lookup_count, record.lookup_count);
   if (record.lookup_count > 0) return;
-  ClearKey(record);
+  ClearKey(node, record);
   aliases_.erase({record.fid, node});
   nodes_.erase(position);
 }
 
 void NodeTable::RecordRemoval(const EntryKey& key) {
-  auto position = nodes_by_key_.lower_bound({key, 0});
-  while (position != nodes_by_key_.end() && position->first.first == key) {
-    nodes_.at(position->second).key.reset();
-    position = nodes_by_key_.erase(position);
-  }
+  const auto nodes = nodes_by_key_.extract(key);
+  if (nodes.empty()) return;
+  for (const Node node : nodes.mapped()) nodes_.at(node).key.reset();
 }
 
 void NodeTable::RecordRename(Node moved_node, const EntryKey& source, const EntryKey& target) {
@@ -128,27 +125,44 @@ void NodeTable::RecordRename(Node moved_node, const EntryKey& source, const Entr
   const bool is_known = moved != nodes_.end() && moved->second.key == source;
   RecordRemoval(source);
   RecordRemoval(target);
-  if (!is_known) return;
-  moved->second.key = moved->second.location = target;
-  nodes_by_key_[{target, moved->second.fid}] = moved_node;
+  if (is_known) SetKey(moved_node, target);
 }
 
 void NodeTable::BeginMove(Node node, const EntryKey& key) {
   Record& record = nodes_.at(node);
   ++record.lookup_count;
-  if (record.key != key) ClearKey(record);
+  if (record.key != key) ClearKey(node, record);
 }
 
 void NodeTable::EndMove(Node node, const EntryKey& key) {
   Record& record = nodes_.at(node);
-  ClearKey(record);
-  if (const Node replaced = std::exchange(nodes_by_key_[{key, record.fid}], node)) nodes_.at(replaced).key.reset();
-  record.key = record.location = key;
+  ClearKey(node, record);
+  SetKey(node, key);
   RecordEntry(key, node);
 }
 
-void NodeTable::ClearKey(Record& record) {
-  if (record.key) nodes_by_key_.erase({*record.key, record.fid});
+void NodeTable::SetKey(Node node, const EntryKey& key) {
+  Record& record = nodes_.at(node);
+  record.key = record.location = key;
+  IndexNode(node, key);
+}
+
+void NodeTable::IndexNode(Node node, const EntryKey& key) {
+  const Fid fid = GetFid(node);
+  absl::InlinedVector<Node, 1>& nodes = nodes_by_key_[key];
+  auto* position = std::ranges::lower_bound(nodes, fid, {}, [this](Node other) { return GetFid(other); });
+  if (position != nodes.end() && GetFid(*position) == fid) {
+    nodes_.at(std::exchange(*position, node)).key.reset();
+  } else {
+    nodes.insert(position, node);
+  }
+}
+
+void NodeTable::ClearKey(Node node, Record& record) {
+  if (!record.key) return;
+  const auto nodes = nodes_by_key_.find(*record.key);
+  nodes->second.erase(std::ranges::find(nodes->second, node));
+  if (nodes->second.empty()) nodes_by_key_.erase(nodes);
   record.key.reset();
 }
 

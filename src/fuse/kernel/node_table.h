@@ -7,7 +7,6 @@
 #include <string>
 #include <utility>
 
-#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
@@ -127,12 +126,15 @@ class NodeTable {
   };
 
   Node AddAlias(Fid fid);
-  void ClearKey(Record& record);
+  // Makes `node` the one that a lookup of `key` returns for its FID.
+  void SetKey(Node node, const EntryKey& key);
+  void IndexNode(Node node, const EntryKey& key);
+  void ClearKey(Node node, Record& record);
 
   absl::flat_hash_map<Node, Record> nodes_;  // Directories and aliases.
   absl::flat_hash_map<Fid, SpecialFile> special_files_;
   std::optional<LastStatus> root_status_;
-  absl::btree_map<std::pair<EntryKey, Fid>, Node> nodes_by_key_;
+  absl::flat_hash_map<EntryKey, absl::InlinedVector<Node, 1>> nodes_by_key_;  // Ordered by their distinct FIDs.
   absl::btree_set<std::pair<Fid, Node>> aliases_;
   uint64_t alias_count_ = 0;
 };

@@ -25,7 +25,8 @@ bool KernelCache::HasGrants() {
 void NodeTable::Transfer(StateArchive& archive) {
   std::vector<Node> indexed_nodes;
   indexed_nodes.reserve(nodes_by_key_.size());
-  for (const auto& [key, node] : nodes_by_key_) indexed_nodes.push_back(node);
+  for (const auto& [key, nodes] : nodes_by_key_) indexed_nodes.insert(indexed_nodes.end(), nodes.begin(), nodes.end());
+  std::ranges::sort(indexed_nodes);  // A seed must reproduce its simulation.
   archive(nodes_, indexed_nodes, special_files_, root_status_, aliases_, alias_count_);
   if (!archive.IsReading() || archive.HasFailed()) return;
   for (const Node node : indexed_nodes) {
@@ -33,7 +34,7 @@ void NodeTable::Transfer(StateArchive& archive) {
     if (record == nodes_.end()) return archive.RecordFailure();
     const std::optional<EntryKey>& key = record->second.key;
     if (!key) return archive.RecordFailure();
-    nodes_by_key_.emplace_hint(nodes_by_key_.end(), std::pair(*key, record->second.fid), node);
+    IndexNode(node, *key);
   }
 }
 
