@@ -16,6 +16,11 @@ void Caller::LoadGroups() const {
   UpdateKernelCheck();
 }
 
+bool Caller::LoadGroupsIfDenied(pb::ErrorCode code) const {
+  if ((code != pb::ACCESS_DENIED && code != pb::NOT_PERMITTED) || HasLoadedGroups()) return false;
+  return !GetCredentials().groups().empty();
+}
+
 void Caller::SetCheckedByKernel(bool is_checked) {
   is_checked_by_kernel_ = is_checked;
   UpdateKernelCheck();

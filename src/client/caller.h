@@ -24,6 +24,9 @@ class Caller {
   // For a request whose outcome can depend on the supplementary groups in a way that HasAccess does not show.
   void LoadGroups() const;
 
+  // For a request without the supplementary groups that has failed with `code`. Returns whether it is worth repeating.
+  bool LoadGroupsIfDenied(pb::ErrorCode code) const;
+
   // With the supplementary groups.
   const pb::Credentials& GetCredentials() const;
 

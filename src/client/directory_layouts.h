@@ -24,16 +24,6 @@ class DirectoryLayouts {
     return layout == nullptr ? directory : GetNameOwner(directory, *layout, name);
   }
 
-  // Repeats `operation`, which takes the deadline and calls GetOwner, while it fails with WRONG_PARTITION.
-  template <typename Operation>
-  std::invoke_result_t<Operation, TimePoint> RunRouted(Parents parents, Operation operation, TimePoint deadline) {
-    for (int refusal_count = 0;; ++refusal_count) {
-      auto result = co_await operation(deadline);
-      if (result.code() != pb::WRONG_PARTITION) co_return result;
-      FIRN_CO_RETURN_IF_ERROR(co_await PrepareRetry(parents, refusal_count, deadline));
-    }
-  }
-
   // Follows WRONG_PARTITION. Fetches the layouts of `parents`, or fails with UNAVAILABLE.
   Task<Status> PrepareRetry(Parents parents, int earlier_refusal_count, TimePoint deadline);
 

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <cstring>
 
 #include "common/lease_terms.h"
 #include "common/permissions.h"
@@ -17,12 +18,6 @@ constexpr size_t kMaxWindowsPerFile = 16;
 constexpr size_t kMaxSharedDirectoryCount = 1024;
 constexpr Duration kSharedDirectoryRetention = 10s;
 constexpr size_t kEvictionBatchSize = 2048;
-
-std::string MakeNameKey(Fid parent, std::string_view name) {
-  std::string key;
-  key.reserve(sizeof parent + name.size());
-  return std::move(key.append(reinterpret_cast<const char*>(&parent), sizeof parent).append(name));
-}
 
 bool IsOverlapping(const pb::Lease& first, const pb::Lease& second) {
   const uint32_t common_bits = first.bits() & second.bits();
@@ -53,6 +48,13 @@ LeaseCache::LeaseCache(const ClientOptions& options, Duration lease_duration)
       subscriptions_(options, lease_duration),
       shared_directories_(kMaxSharedDirectoryCount, kSharedDirectoryRetention) {}
 
+const std::string& LeaseCache::MakeNameKey(Fid parent, std::string_view name) {
+  name_key_.resize(sizeof parent + name.size());
+  std::memcpy(name_key_.data(), &parent, sizeof parent);
+  name.copy(name_key_.data() + sizeof parent, name.size());
+  return name_key_;
+}
+
 const LeaseCache::Name* LeaseCache::FindName(Fid parent, std::string_view name) {
   return GetNow() < session_expiry_ ? FindLeasedName(parent, name) : nullptr;
 }
@@ -74,14 +76,23 @@ const pb::Attributes* LeaseCache::FindPermissions(Fid fid, TimePoint* expiry) {
   return &inode->attributes;
 }
 
+const pb::Attributes* LeaseCache::FindAttributes(Fid fid) {
+  const Inode* inode = inodes_.Find(fid);
+  return inode != nullptr && GetAttributesExpiry(*inode) > GetNow() ? &inode->attributes : nullptr;
+}
+
+TimePoint LeaseCache::GetAttributesExpiry(const Inode& inode) const {
+  return std::min({inode.attributes_expiry, inode.permissions_expiry, session_expiry_});
+}
+
 std::optional<InodeInfo> LeaseCache::FindInode(Fid fid, uint32_t required_bits) {
   const Inode* inode = inodes_.Find(fid);
   if (inode == nullptr) return std::nullopt;
   const TimePoint permissions_expiry = std::min(inode->permissions_expiry, session_expiry_);
-  const TimePoint expiry = std::min(inode->attributes_expiry, permissions_expiry);
+  const TimePoint expiry = GetAttributesExpiry(*inode);
   if (((required_bits & pb::LEASE_ATTR) != 0 ? expiry : permissions_expiry) <= GetNow()) return std::nullopt;
-  return InodeInfo{.attributes = inode->attributes,
-                   .attributes_expiry = expiry > GetNow() ? expiry - kLeaseMargin : TimePoint()};
+  return std::optional<InodeInfo>(std::in_place, inode->attributes,
+                                  expiry > GetNow() ? expiry - kLeaseMargin : TimePoint());
 }
 
 std::shared_ptr<const LayoutWindow> LeaseCache::FindLayout(Fid fid, uint64_t offset) {

@@ -44,6 +44,7 @@ class LeaseCache {
   // a current session lease.
   const Name* FindName(Fid parent, std::string_view name);
   const pb::Attributes* FindPermissions(Fid fid, TimePoint* expiry = nullptr);
+  const pb::Attributes* FindAttributes(Fid fid);
   std::optional<InodeInfo> FindInode(Fid fid, uint32_t required_bits = kAttributeLeases);
   std::shared_ptr<const LayoutWindow> FindLayout(Fid fid, uint64_t offset);
   const std::string* FindSymlinkTarget(Fid fid);
@@ -101,12 +102,16 @@ class LeaseCache {
     TimePoint expiry;
   };
 
+  TimePoint GetAttributesExpiry(const Inode& inode) const;
+  // Valid until the next call.
+  const std::string& MakeNameKey(Fid parent, std::string_view name);
   Inode* StoreInode(const pb::Attributes& attributes, uint32_t bits, TimePoint expiry);
   Name& StoreName(Fid parent, const pb::DirectoryEntry& entry, TimePoint expiry);
   void StorePath(const pb::GetInodeRequest& request, const pb::GetInodeResponse& response, TimePoint expiry);
   void StoreLayout(const pb::GetInodeResponse& response, TimePoint expiry);
 
   ExpiringMap<std::string, Name> names_;
+  std::string name_key_;  // Reused, so that a search allocates nothing.
   ExpiringMap<Fid, Inode> inodes_;
   ExpiringMap<Fid, Layouts> layouts_;
   DirectorySubscriptions subscriptions_;

@@ -49,14 +49,16 @@ class NamespaceReader {
     Fid fid = 0;  // 0 if the name is absent.
     uint32_t type = 0;
     bool is_contended = false;
-    std::optional<pb::Attributes> attributes;  // Set if the lookup request returned them.
   };
 
   // Nothing if leases do not cover the name.
   std::optional<Result<ResolvedName>> ResolveCachedName(const Caller& caller, Fid parent, std::string_view name);
-  Task<Result<ResolvedName>> ResolveName(const Caller& caller, Fid parent, std::string_view name,
-                                         uint32_t directory_bits, TimePoint deadline);
-  // `request` has the options.
+  // Whether the page of a name is worth fetching although the name is `cached`.
+  bool LacksAttributes(Fid parent, const Result<ResolvedName>& cached);
+  // Sets the options with which Lookup asks for `name`.
+  void ChooseLeases(const Caller& caller, Fid parent, std::string_view name, uint32_t directory_bits,
+                    pb::LookupRequest& request);
+  // `request` has the options. `name` must not be too long.
   Task<Result<pb::LookupResponse>> SendLookup(const Caller& caller, Fid parent, std::string_view name,
                                               pb::LookupRequest& request, TimePoint deadline);
   Task<Result<InodeInfo>> FetchTraversedDirectory(Fid fid, TimePoint deadline);

@@ -95,7 +95,7 @@ bool PartitionReader::MergeCachedAttributes(InodeInfo& inode) {
 }
 
 void PartitionReader::PrefetchAttributes(const pb::Attributes& directory) {
-  const auto is_leased = [this](Fid fid) { return sessions_.GetCache(fid).FindInode(fid).has_value(); };
+  const auto is_leased = [this](Fid fid) { return sessions_.GetCache(fid).FindAttributes(fid) != nullptr; };
   if (!directory.has_partitions() || !is_leased(directory.fid())) return;
   for (const Fid partition : ListHiddenPartitions(directory.fid(), directory.partitions())) {
     if (!is_leased(partition) && prefetched_partitions_.insert(partition).second)

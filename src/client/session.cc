@@ -59,6 +59,64 @@ bool FailFastWindow::ExtendIfOpen() {
 Session::Session(SessionContext& context, ShardId shard)
     : context_(context), shard_(shard), cache_(context.options, context.config.lease_duration) {}
 
+template <typename Request, typename Response>
+Task<Result<Response>> Session::Call(Method<Request, Response> method, Request& request, TimePoint deadline,
+                                     const Caller* caller) {
+  const Usage usage(*this);
+  constexpr bool kIsMutation = std::is_same_v<Request, pb::MutateRequest>;
+  SendTimes send_times;
+  const auto record_attempt = [&] {
+    send_times.latest = GetNow();
+    if constexpr (kIsMutation) {
+      request.set_age_ms(ToMilliseconds(send_times.latest - send_times.first));
+      if (deadline != kNoDeadline) *request.mutable_deadline() = leader_clock_.ConvertTime(deadline);
+    }
+  };
+  const auto accept_response = [&](const Response& response) {
+    if constexpr (kIsMutation) {
+      leader_clock_.AddSample(response.leader_time());
+      return !response.is_deadline_rejected();
+    }
+    return true;
+  };
+  while (true) {
+    if (caller != nullptr) *request.mutable_caller() = caller->GetLoadedCredentials();
+    Status error;
+    if (MustWait(kIsMutation, deadline)) error = co_await WaitUntilReady(kIsMutation, deadline);
+    if (error.ok()) {
+      BeginAttempt(*request.mutable_session());
+      Result<Response> response =
+          co_await context_.router.Call(shard_, method, request, deadline, ShardRouter::kDefaultAttemptTimeout,
+                                        std::cref(record_attempt), std::cref(accept_response));
+      if (response.ok()) {
+        silence_start_time_ = kNoDeadline;
+        const uint64_t session_id = request.session().session_id();
+        if constexpr (std::is_same_v<Response, pb::GetInodeResponse>)
+          write_epoch_ = std::max(write_epoch_, response->write_epoch());
+        if constexpr (kIsMutation) {
+          RenewSessionLease(session_id, response->term(), send_times.latest, response->session_duration_ms());
+        } else {
+          cache_.Store(request, *response, AcceptGrant(session_id, *response->mutable_grant(), send_times));
+        }
+        co_return response;
+      }
+      error = response.status();
+    }
+    // The permissions may have changed since SessionPool::PrepareCredentials.
+    if (caller != nullptr && caller->LoadGroupsIfDenied(error.code())) continue;
+    // A stall of this process must not turn the short timeout of a prefetch into a long wait for the shard.
+    const Duration wait_time = std::min(GetNow(), deadline) - send_times.first;
+    if (!HandleFailure(request.session().session_id(), error, kIsMutation, wait_time)) co_return error;
+  }
+}
+
+template Task<Result<pb::LookupResponse>> Session::Call(Method<pb::LookupRequest, pb::LookupResponse>,
+                                                        pb::LookupRequest&, TimePoint, const Caller*);
+template Task<Result<pb::GetInodeResponse>> Session::Call(Method<pb::GetInodeRequest, pb::GetInodeResponse>,
+                                                          pb::GetInodeRequest&, TimePoint, const Caller*);
+template Task<Result<pb::ReadDirectoryResponse>> Session::Call(
+    Method<pb::ReadDirectoryRequest, pb::ReadDirectoryResponse>, pb::ReadDirectoryRequest&, TimePoint, const Caller*);
+
 Task<Result<pb::MutateResponse>> Session::Mutate(pb::MutateRequest& request, uint64_t kernel_call_id,
                                                  TimePoint deadline) {
   const uint64_t request_id = ++context_.last_request_id;
@@ -71,15 +129,12 @@ Task<Result<pb::MutateResponse>> Session::Mutate(pb::MutateRequest& request, uin
   request.set_request_id(request_id);
   request.set_lowest_live_request_id(live_requests_.begin()->first);
 
-  SendTimes send_times;
-  Result<pb::MutateResponse> response = co_await Call(methods::kMutate, request, deadline, send_times);
+  Result<pb::MutateResponse> response = co_await Call(methods::kMutate, request, deadline);
   if (!response.ok()) co_return response;
   write_epoch_ = std::max(write_epoch_, response->write_epoch());
   positions_.AddPosition(response->position());
   max_inline_file_size_ = response->max_inline_file_size();
   LayoutWatch::NotifyFile(layout_watches_, response->attributes().fid());
-  RenewSessionLease(request.session().session_id(), response->term(), send_times.latest,
-                    response->session_duration_ms());
   if (response->term() != term_ || request.session().session_id() != id_) co_return response;
 
   // The invalidations belong to the session, so that they are acknowledged even if this task is cancelled.
@@ -99,7 +154,12 @@ void Session::Start() {
   if (!std::exchange(is_running_, true)) tasks_.Spawn(Run());
 }
 
-Task<Status> Session::BeginAttempt(pb::SessionHeader& header, bool is_mutation, TimePoint deadline) {
+bool Session::MustWait(bool is_mutation, TimePoint deadline) const {
+  return id_ == 0 || !is_running_ || silence_start_time_ != kNoDeadline || (is_mutation && MayHaveExpired()) ||
+         GetNow() >= deadline;
+}
+
+Task<Status> Session::WaitUntilReady(bool is_mutation, TimePoint deadline) {
   if (!context_.router.HasShard(shard_)) FIRN_CO_RETURN_IF_ERROR(co_await context_.router.FindShard(shard_, deadline));
   if (!is_running_) context_.session_demanded.NotifyAll();
   Start();
@@ -110,9 +170,13 @@ Task<Status> Session::BeginAttempt(pb::SessionHeader& header, bool is_mutation, 
   // In an expired session, an attempt that gets no response would leave the outcome of a mutation unknown.
   while ((id_ == 0 || (is_mutation && MayHaveExpired())) && GetNow() < deadline) co_await contacted_.Wait(deadline);
   if (GetNow() >= deadline) co_return Status(pb::UNAVAILABLE, fmt::format("no time left to call shard {}", shard_));
+  co_return Status();
+}
+
+void Session::BeginAttempt(pb::SessionHeader& header) {
+  last_use_time_ = GetNow();
   FillHeader(header);
   required_filter_count_ = kFiltersAfterRead;
-  co_return Status();
 }
 
 bool Session::MayHaveExpired() const { return GetNow() >= contact_time_ + ShortenByClockDrift(kMinSessionTimeout); }

@@ -55,9 +55,13 @@ class Session {
   Session(SessionContext& context, ShardId shard);
 
   // Sends a Lookup, GetInode or ReadDirectory request and caches what is granted. The request's header must hold the
-  // requested lease bits. Never fails with TIMED_OUT or SESSION_EXPIRED.
+  // requested lease bits. Sets its credentials to those of `caller`, unless that is null. Never fails with TIMED_OUT or
+  // SESSION_EXPIRED.
   template <typename Request, typename Response>
-  Task<Result<Response>> Read(Method<Request, Response> method, Request& request, TimePoint deadline);
+  Task<Result<Response>> Read(Method<Request, Response> method, Request& request, TimePoint deadline,
+                              const Caller* caller = nullptr) {
+    return Call(method, request, deadline, caller);
+  }
 
   // Sets the request's id. Returns once the leases that it revoked have left every cache of this client. After
   // TIMED_OUT the mutation is in the shard's log already, or never will be.
@@ -136,10 +140,14 @@ class Session {
     TimePoint latest;
   };
 
+  // Repeats `request` across sessions, and applies the response to this one.
   template <typename Request, typename Response>
   Task<Result<Response>> Call(Method<Request, Response> method, Request& request, TimePoint deadline,
-                              SendTimes& send_times);
-  Task<Status> BeginAttempt(pb::SessionHeader& header, bool is_mutation, TimePoint deadline);
+                              const Caller* caller = nullptr);
+  // Whether an attempt needs WaitUntilReady.
+  bool MustWait(bool is_mutation, TimePoint deadline) const;
+  Task<Status> WaitUntilReady(bool is_mutation, TimePoint deadline);
+  void BeginAttempt(pb::SessionHeader& header);
   bool MayHaveExpired() const;
   // The shard has answered a request of the current session that was sent at `send_time`.
   void RecordContact(TimePoint send_time);
@@ -217,51 +225,5 @@ class Session {
   TaskScope polls_;
   TaskScope tasks_;
 };
-
-template <typename Request, typename Response>
-Task<Result<Response>> Session::Call(Method<Request, Response> method, Request& request, TimePoint deadline,
-                                     SendTimes& send_times) {
-  const Usage usage(*this);
-  constexpr bool kIsMutation = std::is_same_v<Request, pb::MutateRequest>;
-  const auto record_attempt = [&] {
-    send_times.latest = GetNow();
-    if constexpr (kIsMutation) {
-      request.set_age_ms(ToMilliseconds(send_times.latest - send_times.first));
-      if (deadline != kNoDeadline) *request.mutable_deadline() = leader_clock_.ConvertTime(deadline);
-    }
-  };
-  const auto accept_response = [&](const Response& response) {
-    if constexpr (kIsMutation) {
-      leader_clock_.AddSample(response.leader_time());
-      return !response.is_deadline_rejected();
-    }
-    return true;
-  };
-  while (true) {
-    Status error = co_await BeginAttempt(*request.mutable_session(), kIsMutation, deadline);
-    if (error.ok()) {
-      Result<Response> response = co_await context_.router.Call(
-          shard_, method, request, deadline, ShardRouter::kDefaultAttemptTimeout, record_attempt, accept_response);
-      if (response.ok()) silence_start_time_ = kNoDeadline;
-      if (response.ok()) co_return response;
-      error = response.status();
-    }
-    // A stall of this process must not turn the short timeout of a prefetch into a long wait for the shard.
-    const Duration wait_time = std::min(GetNow(), deadline) - send_times.first;
-    if (!HandleFailure(request.session().session_id(), error, kIsMutation, wait_time)) co_return error;
-  }
-}
-
-template <typename Request, typename Response>
-Task<Result<Response>> Session::Read(Method<Request, Response> method, Request& request, TimePoint deadline) {
-  SendTimes send_times;
-  Result<Response> response = co_await Call(method, request, deadline, send_times);
-  if (!response.ok()) co_return response;
-  if constexpr (std::is_same_v<Response, pb::GetInodeResponse>) {
-    write_epoch_ = std::max(write_epoch_, response->write_epoch());
-  }
-  cache_.Store(request, *response, AcceptGrant(request.session().session_id(), *response->mutable_grant(), send_times));
-  co_return response;
-}
 
 }  // namespace firn

@@ -40,11 +40,6 @@ void SessionPool::PrepareCredentials(const Caller& caller, Fid fid, uint32_t acc
   if (permissions == nullptr || !caller.HasAccess(*permissions, access_bits)) caller.LoadGroups();
 }
 
-bool SessionPool::LoadGroupsIfDenied(const Caller& caller, ErrorCode code) {
-  if ((code != pb::ACCESS_DENIED && code != pb::NOT_PERMITTED) || caller.HasLoadedGroups()) return false;
-  return !caller.GetCredentials().groups().empty();
-}
-
 void SessionPool::RecordAddedNames(const pb::Mutation& mutation) {
   const auto record = [this](Fid parent, std::string_view name) {
     GetCache(parent).GetSubscriptions().RecordName(parent, name);
@@ -78,7 +73,7 @@ Task<Result<pb::MutateResponse>> SessionPool::Mutate(const Caller& caller, pb::M
     *request.mutable_caller() = caller.GetLoadedCredentials();
     RecordAddedNames(request.mutation());  // No subscription can start between this and the choice of the request id.
     Result<pb::MutateResponse> response = co_await session.Mutate(request, caller.kernel_call_id, deadline);
-    if (LoadGroupsIfDenied(caller, response.code())) continue;
+    if (caller.LoadGroupsIfDenied(response.code())) continue;
     if (response.code() == pb::WRONG_PARTITION && !request.mutation().has_partitions())
       response = co_await MutateAllPartitions(*this, caller, request.mutation(), deadline);
     is_outcome_known = !IsTransient(response.code());

@@ -24,11 +24,7 @@ class SessionPool {
   template <typename Request, typename Response>
   Task<Result<Response>> Read(const Caller& caller, Fid fid, Method<Request, Response> method, Request& request,
                               TimePoint deadline) {
-    while (true) {
-      *request.mutable_caller() = caller.GetLoadedCredentials();
-      Result<Response> response = co_await GetSession(fid).Read(method, request, deadline);
-      if (!LoadGroupsIfDenied(caller, response.code())) co_return response;
-    }
+    return GetSession(fid).Read(method, request, deadline, &caller);
   }
 
   Task<Result<pb::MutateResponse>> Mutate(const Caller& caller, pb::Mutation mutation, TimePoint deadline);
@@ -58,9 +54,6 @@ class SessionPool {
 
   void RecordAddedNames(const pb::Mutation& mutation);
   Task<> ReportKnownInodes();
-
-  // Permissions may have changed since PrepareCredentials.
-  static bool LoadGroupsIfDenied(const Caller& caller, ErrorCode code);
 
   SessionContext context_;
   std::map<ShardId, Session> sessions_;

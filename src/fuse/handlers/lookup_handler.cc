@@ -62,9 +62,10 @@ Task<> LookupHandler::Lookup(fuse_req_t handle, EntryKey key) {
   const bool is_retried_name = call.FindRetry(key.second) != nullptr;
   if (is_retried_name) co_await kernel_cache_.PrepareToEndGrant(key, call.GetThread());
 
-  Result<InodeInfo> inode = MapRemovedParent(
+  Result<InodeInfo> inode =
       co_await (call.MayBeInInodeRetry() ? LookupAndPin(request, parent, key.second)
-                                         : client_.LookupForTraversal(request.GetCaller(), parent, key.second)));
+                                         : client_.LookupForTraversal(request.GetCaller(), parent, key.second));
+  if (!inode.ok()) inode = MapRemovedParent(inode.status());
   if (!inode.ok() && inode.code() != pb::NOT_FOUND) co_return co_await ReplyError(request, key, inode.status());
   if (inode.ok() && is_retried_name) inode->name_expiry = {};
 
