@@ -21,3 +21,11 @@ are checked first.
 **Cost.** About two background requests for each directory or read file that the kernel keeps. Not measured.
 
 **Tests.** `test_mount_forgets_directories_that_another_mount_has_removed`, `test_mount_forgets_inodes_that_were_removed_after_their_leases`.
+
+## The collector fell behind
+
+The mount's memory still grew above 1,500 removed directories a second: 90 MiB after 320,000. The collector checked one directory for each round trip, while any number of threads looked them up.
+A worker now has 16 checks in flight, and each 4,096 nodes of a round add a worker, up to 16. In `inode_collector_test`, with round trips of 10 ms, 758 of 1,700 directories had stayed for over 4 s, and now under 1% do.
+The run with 320,000 was not repeated.
+
+My first fix started a worker for each 64 nodes. Their threads' allocator caches then failed the test of the heap.
