@@ -86,8 +86,8 @@ void OutputThread::WakeOwnThread() {
 void OutputThread::RunJobsUntil(uint64_t completed_count) {
   while (completed_count_ < completed_count) {
     if (!RunNextJob()) sched_yield();
-    DiscardClockReading();
   }
+  DiscardClockReading();  // Another thread may have run the jobs after the last reading.
 }
 
 void OutputThread::RunOwnThread() {
