@@ -48,18 +48,34 @@ std::optional<LoadPolicy::Transfer> LoadPolicy::AddInterval(const std::vector<Sh
 }
 
 std::map<ShardId, NodeId> LoadPolicy::PlanSuccessors(std::vector<ShardLoad> loads,
-                                                     std::map<NodeId, double> peer_rates) const {
+                                                     const std::map<NodeId, double>& peer_rates) {
   std::ranges::sort(loads, std::greater(), [this](const ShardLoad& load) { return rates_.at(load.shard); });
   std::map<ShardId, NodeId> successors;
+  std::map<NodeId, double> planned_rates = peer_rates;
+  bool is_previous_plan_valid = true;
   for (ShardLoad& load : loads) {
     const double rate = rates_.at(load.shard);
     std::erase_if(load.successors, [&peer_rates](NodeId node) { return !peer_rates.contains(node); });
     if (rate < kMinPlannedRate || load.successors.empty()) continue;
-    const NodeId successor = std::ranges::min(load.successors, {}, [&](NodeId node) { return peer_rates.at(node); });
-    peer_rates.at(successor) += rate;
+    const NodeId successor = std::ranges::min(load.successors, {}, [&](NodeId node) { return planned_rates.at(node); });
+    planned_rates.at(successor) += rate;
     successors[load.shard] = successor;
+    const auto previous = successors_.find(load.shard);
+    is_previous_plan_valid &=
+        previous != successors_.end() && std::ranges::count(load.successors, previous->second) != 0;
   }
-  return successors;
+  if (!is_previous_plan_valid || successors.size() != successors_.size() ||
+      GetPeakRate(successors, peer_rates) < kMaxResultingShare * GetPeakRate(successors_, peer_rates)) {
+    successors_ = std::move(successors);
+  }
+  return successors_;
+}
+
+double LoadPolicy::GetPeakRate(const std::map<ShardId, NodeId>& successors, std::map<NodeId, double> peer_rates) const {
+  double peak_rate = 0;
+  for (const auto& [shard, successor] : successors)
+    peak_rate = std::max(peak_rate, peer_rates.at(successor) += rates_.at(shard));
+  return peak_rate;
 }
 
 double LoadPolicy::GetRequestRate() const {

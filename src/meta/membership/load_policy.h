@@ -35,8 +35,9 @@ class LoadPolicy {
   std::optional<Transfer> AddInterval(const std::vector<ShardLoad>& loads, const std::map<NodeId, double>& peer_rates);
 
   // Chooses a next leader for each busy shard of the last AddInterval, so that this node's failure would leave the
-  // peers' rates as even as possible.
-  std::map<ShardId, NodeId> PlanSuccessors(std::vector<ShardLoad> loads, std::map<NodeId, double> peer_rates) const;
+  // peers' rates as even as possible. Keeps the previous plan while that is nearly as good, because peers that have
+  // different plans at the failure pass a shard back and forth.
+  std::map<ShardId, NodeId> PlanSuccessors(std::vector<ShardLoad> loads, const std::map<NodeId, double>& peer_rates);
 
   // Requests per second, smoothed.
   double GetRequestRate() const;
@@ -46,8 +47,11 @@ class LoadPolicy {
  private:
   std::optional<Transfer> ChooseTransfer(const std::vector<ShardLoad>& loads,
                                          const std::map<NodeId, double>& peer_rates) const;
+  // The highest rate of a peer after this node's failure.
+  double GetPeakRate(const std::map<ShardId, NodeId>& successors, std::map<NodeId, double> peer_rates) const;
 
   std::map<ShardId, double> rates_;
+  std::map<ShardId, NodeId> successors_;
   int overloaded_interval_count_ = 0;
   int intervals_after_gain_ = 0;     // Counts down from when this node inherited a leadership.
   std::optional<double> busy_rate_;  // The rate that remained after the last overload.
