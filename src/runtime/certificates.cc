@@ -257,7 +257,7 @@ Result<CredentialPaths> IssueCertificate(const std::filesystem::path& directory,
   }
   const Result<KeyAndCertificate> authority = LoadKeyAndCertificate(GetCredentialPaths(directory, kAuthorityName));
   FIRN_RETURN_IF_ERROR(authority);
-  const CredentialPaths paths = GetCredentialPaths(directory, name);
+  CredentialPaths paths = GetCredentialPaths(directory, name);
   const Fields subject = {{kClusterAttribute, identity.cluster_id},
                           {kRoleAttribute, std::string(GetRoleName(identity.role))},
                           {kNodeAttribute, std::to_string(identity.node)}};

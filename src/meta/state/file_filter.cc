@@ -17,8 +17,8 @@ namespace {
 bool MatchesPattern(const std::string& pattern, const std::string& name) {
   const auto matches = [&] { return fnmatch(pattern.c_str(), name.c_str(), 0) == 0; };
   if (std::ranges::all_of(name, absl::ascii_isascii)) return matches();
-  static const locale_t kUtf8Locale = newlocale(LC_CTYPE_MASK, "C.UTF-8", nullptr);
-  const locale_t previous_locale = uselocale(kUtf8Locale);
+  static const locale_t utf8_locale = newlocale(LC_CTYPE_MASK, "C.UTF-8", nullptr);
+  const locale_t previous_locale = uselocale(utf8_locale);
   const bool is_match = matches();
   uselocale(previous_locale);
   return is_match;

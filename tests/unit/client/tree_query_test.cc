@@ -79,13 +79,13 @@ class TreeQueryTest : public ClientTest {
       change.set_size(GetRandom() % 100);
       EXPECT_OK(co_await first_->SetAttributes(root_, change));
       if (first_parent != directory) EXPECT_OK(co_await first_->Rename(root_, first_parent, name, directory, name));
-      sizes_[path + "/" + name] = change.size();
+      sizes_[fmt::format("{}/{}", path, name)] = change.size();
     }
     for (int index = 0; depth > 0 && index < 3; ++index) {
       const std::string name = fmt::format("directory{}", index);
       const ShardId shard = kFirstShard + GetRandom() % kShardCount;
       const Fid child = (co_await first_->CreateDirectory(root_, directory, name, 0755, shard))->fid();
-      co_await CreateTree(child, path + "/" + name, depth - 1);
+      co_await CreateTree(child, fmt::format("{}/{}", path, name), depth - 1);
     }
   }
 
