@@ -1,6 +1,7 @@
 """Calls on a file whose buffering mount answers the shard, but has not stored its writes yet."""
 
 import concurrent.futures
+import contextlib
 import os
 import subprocess
 import sys
@@ -69,10 +70,9 @@ def test_size_matches_the_content_after_the_buffering_mount_is_killed(cluster, h
     assert other_path.stat().st_size == len(other_path.read_bytes())
 
 
-@requires_root
-@pytest.mark.parametrize("has_append", [False, True], ids=["unchanged", "appended"])
-def test_stat_succeeds_beside_a_mount_without_data_nodes(stopped_cluster, has_append):
-    cluster = stopped_cluster
+@contextlib.contextmanager
+def stall_buffered_write(cluster):
+    """Starts `cluster`. Yields the second mount's path of a file whose writer's mount cannot reach the data nodes."""
     partition.create_network_namespace(cluster)
     cluster.start_all()
     partition.restart_isolatable(cluster, cluster.get_process("mount-0"))
@@ -83,8 +83,15 @@ def test_stat_succeeds_beside_a_mount_without_data_nodes(stopped_cluster, has_ap
     with partition.drop_packets(cluster, [rule]):
         writer = cluster.spawn(sys.executable, "-c", WRITER_SCRIPT, path, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
         assert writer.stdout.readline() == b"written\n"
+        yield other_path
+    writer.communicate()
+
+
+@requires_root
+@pytest.mark.parametrize("has_append", [False, True], ids=["unchanged", "appended"])
+def test_stat_succeeds_beside_a_mount_without_data_nodes(stopped_cluster, has_append):
+    with stall_buffered_write(stopped_cluster) as other_path:
         if has_append:
             append_bytes(other_path, b"second")
         error_number = get_errno(os.stat, other_path)
-    writer.communicate()
     assert error_number == 0

@@ -30,15 +30,20 @@ def test_shared_write_succeeds_after_the_latency_has_risen(cluster):
     assert error_number == 0
 
 
+def close_files_beside_upload(cluster, content):
+    """Returns the errnos of the upload, and of the closes of files that the other mount has just examined."""
+    upload = start_call(get_errno, (cluster.mounts[0] / "upload").write_bytes, content)
+    closes = []
+    while not upload.done():
+        name = f"file-{len(closes)}"
+        descriptor = os.open(cluster.mounts[0] / name, os.O_WRONLY | os.O_CREAT)
+        os.write(descriptor, b"line\n")
+        get_errno(os.stat, cluster.mounts[1] / name)
+        closes.append(start_call(get_errno, os.close, descriptor))
+    return {call.result() for call in [upload, *closes]}
+
+
 def test_close_succeeds_beside_a_stat_on_a_high_latency_link(cluster):
     with partition.slow_down_link(cluster, cluster.get_process("mount-0"), delay=0.3, bits_per_second=20e6):
-        upload = start_call(get_errno, (cluster.mounts[0] / "upload").write_bytes, bytes(12 * MIB))
-        closes = []
-        while not upload.done():
-            name = f"file-{len(closes)}"
-            descriptor = os.open(cluster.mounts[0] / name, os.O_WRONLY | os.O_CREAT)
-            os.write(descriptor, b"line\n")
-            get_errno(os.stat, cluster.mounts[1] / name)
-            closes.append(start_call(get_errno, os.close, descriptor))
-        error_numbers = {call.result() for call in [upload, *closes]}
+        error_numbers = close_files_beside_upload(cluster, bytes(12 * MIB))
     assert error_numbers == {0}

@@ -10,7 +10,7 @@ from support import partition
 from support.errors import get_errno
 from support.files import MIB
 from support.marks import expect_failure, requires_root
-from support.waiting import start_call
+from test_high_latency_links import close_files_beside_upload
 
 pytestmark = [requires_root, pytest.mark.cluster_options(shards=1, meta_threads=1)]
 
@@ -42,15 +42,7 @@ def test_close_succeeds_beside_a_stat_on_a_low_bandwidth_link(connected_cluster,
     cluster = connected_cluster
     with partition.slow_down_link(cluster, cluster.get_process("mount-0"), delay=delay, bits_per_second=1e6):
         time.sleep(2)  # The send limiter resets its window.
-        upload = start_call(get_errno, (cluster.mounts[0] / "upload").write_bytes, os.urandom(500_000))
-        closes = []
-        while not upload.done():
-            name = f"file-{len(closes)}"
-            descriptor = os.open(cluster.mounts[0] / name, os.O_WRONLY | os.O_CREAT)
-            os.write(descriptor, b"line\n")
-            get_errno(os.stat, cluster.mounts[1] / name)
-            closes.append(start_call(get_errno, os.close, descriptor))
-        error_numbers = {call.result() for call in [upload, *closes]}
+        error_numbers = close_files_beside_upload(cluster, os.urandom(500_000))
     assert error_numbers == {0}
 
 

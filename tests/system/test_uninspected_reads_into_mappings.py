@@ -5,35 +5,19 @@ import ctypes
 import errno
 import mmap
 import os
-import platform
-import struct
 import subprocess
 import threading
 
 import pytest
 
-from support.aio import SYSTEM_CALL_NUMBERS, call_kernel
+from support.aio import read_with_aio
 from support.errors import get_errno
 from support.files import KIB, MIB, assert_same_bytes, write_file
 from support.io_uring import IoUring
 from support.marks import expect_failure, requires_root
 from support.waiting import start_call
 
-IOCB_CMD_PREAD = 0
 READ_SIZE = 64 * KIB
-
-
-def read_with_aio(descriptor, buffer):
-    io_setup, io_submit, io_getevents, io_destroy = SYSTEM_CALL_NUMBERS[platform.machine()]
-    fields = (IOCB_CMD_PREAD, descriptor, ctypes.addressof(buffer), len(buffer))
-    request = ctypes.create_string_buffer(struct.pack("=16xH2xIQQ24x", *fields))
-    context = ctypes.c_ulong()
-    event = (ctypes.c_int64 * 4)()
-    call_kernel(io_setup, 1, context)
-    call_kernel(io_submit, context.value, 1, ctypes.pointer(request))
-    call_kernel(io_getevents, context.value, 1, 1, event, 0)
-    call_kernel(io_destroy, context.value)
-    return event[2]
 
 
 def read_with_io_uring(descriptor, buffer):

@@ -4,6 +4,7 @@ import ctypes
 import platform
 import struct
 
+IOCB_CMD_PREAD = 0
 IOCB_CMD_PWRITE = 1
 # io_setup, io_submit, io_getevents and io_destroy.
 SYSTEM_CALL_NUMBERS = {"x86_64": (206, 209, 208, 207), "aarch64": (0, 2, 4, 1)}
@@ -15,11 +16,10 @@ def call_kernel(*arguments):
     assert ctypes.CDLL(None, use_errno=True).syscall(*values) >= 0, f"errno {ctypes.get_errno()}"
 
 
-def write_with_aio(descriptor, content, offset, flags=0):
-    """Returns the number of bytes written, or a negative errno."""
+def run_request(command, descriptor, buffer, offset, flags):
+    """Returns the number of bytes transferred, or a negative errno."""
     io_setup, io_submit, io_getevents, io_destroy = SYSTEM_CALL_NUMBERS[platform.machine()]
-    buffer = ctypes.create_string_buffer(content)
-    fields = (flags, IOCB_CMD_PWRITE, descriptor, ctypes.addressof(buffer), len(content), offset)
+    fields = (flags, command, descriptor, ctypes.addressof(buffer), len(buffer), offset)
     request = ctypes.create_string_buffer(struct.pack("=12xIH2xIQQq16x", *fields))
     context = ctypes.c_ulong()
     event = (ctypes.c_int64 * 4)()
@@ -28,3 +28,11 @@ def write_with_aio(descriptor, content, offset, flags=0):
     call_kernel(io_getevents, context.value, 1, 1, event, 0)
     call_kernel(io_destroy, context.value)
     return event[2]
+
+
+def read_with_aio(descriptor, buffer):
+    return run_request(IOCB_CMD_PREAD, descriptor, buffer, offset=0, flags=0)
+
+
+def write_with_aio(descriptor, content, offset, flags=0):
+    return run_request(IOCB_CMD_PWRITE, descriptor, ctypes.create_string_buffer(content, len(content)), offset, flags)
