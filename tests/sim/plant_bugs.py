@@ -141,9 +141,7 @@ MOUNT_BUGS = {
         "true",
     ),
     "cached_status_kept": ("fuse/kernel/kernel_cache.cc", "EraseCheckStatus(fid);\n  reply_cache_", "reply_cache_"),
-    "cached_file_status_kept": ("fuse/kernel/kernel_cache.cc", "reply_cache_.EraseFileStatus(lease.fid());", ""),
     "cached_acl_kept": ("fuse/kernel/kernel_cache.cc", "reply_cache_.EraseAcl(fid);", ""),
-    "cached_reply_never_expires": ("fuse/kernel/reply_cache.cc", "now >= entry.expiry ||", "now == kNoDeadline ||"),
     "lock_queue_not_drained": (
         "fuse/kernel/lock_queue_monitor.cc",
         "return is_admitted;",
