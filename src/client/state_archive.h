@@ -10,6 +10,7 @@
 #include <optional>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "common/result.h"
 #include "common/time.h"
@@ -54,6 +55,28 @@ class StateArchive {
     }
   }
 
+  // For a hash table that can be much larger than the processor's caches. The reader calls `prefetch` with a batch of
+  // entries, and then `on_inserted` with each.
+  template <typename Map>
+  void TransferHashMap(Map& map, auto prefetch, auto on_inserted) {
+    uint64_t count = TransferNumber(map.size());
+    if (!IsReading()) {
+      for (auto& entry : map) TransferField(entry);
+      return;
+    }
+    map.clear();
+    map.reserve(std::min(count, kMaxReservedCount));
+    for (std::vector<std::pair<typename Map::key_type, typename Map::mapped_type>> batch; count > 0; batch.clear()) {
+      for (; count > 0 && batch.size() < kPrefetchCount; --count) {
+        TransferField(batch.emplace_back(typename Map::key_type{}, typename Map::mapped_type{}));
+        map.prefetch(batch.back().first);
+        prefetch(batch.back());
+      }
+      if (has_failed_) return;
+      for (auto& [key, value] : batch) on_inserted(*map.try_emplace(std::move(key), std::move(value)).first);
+    }
+  }
+
   // Returns the writer's `number`.
   uint64_t TransferNumber(uint64_t number) {
     if (output_ != nullptr) {
@@ -67,6 +90,7 @@ class StateArchive {
 
  private:
   static constexpr uint64_t kMaxReservedCount = uint64_t{1} << 26;
+  static constexpr size_t kPrefetchCount = 16;
 
   template <typename Field>
   void TransferField(Field& field) {
@@ -77,6 +101,8 @@ class StateArchive {
       TransferMessage(field);
     } else if constexpr (requires { field.Transfer(*this); }) {
       field.Transfer(*this);
+    } else if constexpr (requires { field.prefetch(field.begin()->first); }) {
+      TransferHashMap(field, [](const auto& /*entry*/) {}, [](const auto& /*entry*/) {});
     } else if (IsReading()) {
       ReadContainer(field);
     } else {
