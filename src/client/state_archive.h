@@ -27,6 +27,9 @@ namespace firn {
 // field must not depend on the process. See journal/takeover.md.
 class StateArchive {
  public:
+  // Bounds the effect of a wrong count.
+  static constexpr uint64_t kMaxReservedCount = uint64_t{1} << 26;
+
   StateArchive(google::protobuf::io::CodedOutputStream& output, uint32_t version)
       : output_(&output), version_(version) {}
   StateArchive(google::protobuf::io::CodedInputStream& input, uint32_t version) : input_(&input), version_(version) {}
@@ -89,7 +92,6 @@ class StateArchive {
   }
 
  private:
-  static constexpr uint64_t kMaxReservedCount = uint64_t{1} << 26;
   static constexpr size_t kPrefetchCount = 16;
 
   template <typename Field>

@@ -21,7 +21,7 @@ from support.cluster import Cluster
 from support.errors import get_errno, raises_errno
 from support.files import MIB, assert_same_bytes, make_content, write_file
 from support.marks import requires_root, requires_shared_mappings
-from support.processes import get_thread_states, has_exited
+from support.processes import get_thread_states, has_exited, throttle_process
 from support.users import OTHER_USER
 from support.waiting import start_blocking_call, start_call, wait_until
 
@@ -264,6 +264,32 @@ def test_failure_of_earlier_writes_is_still_reported(cluster: Cluster) -> None:
         with raises_errno(errno.ESTALE):
             os.fsync(file.fileno())
         os.fsync(file.fileno())
+
+
+def test_takeover_succeeds_during_long_queues_on_the_kernel_locks(cluster: Cluster) -> None:
+    """Slow changes make the mount probe those queues, and its probes then wait behind the requests that it holds."""
+    mount = cluster.mounts[0]
+    for name in ("a", "b"):
+        (mount / name).mkdir()
+    is_done = threading.Event()
+
+    def move_file(name: str) -> int:
+        os.mknod(mount / "a" / name)
+        count = 0
+        while not is_done.is_set():
+            (mount / "ab"[count % 2] / name).rename(mount / "ba"[count % 2] / name)
+            count += 1
+        return count
+
+    movers = {str(index): start_call(move_file, str(index)) for index in range(64)}
+    with throttle_process(cluster.get_process("meta-0").pid, stop_seconds=0.03, run_seconds=0.003):
+        for _ in range(2):
+            os.utime(mount / "a")  # Passes through the whole queue.
+        take_over(cluster, "firn")
+    is_done.set()
+    for name, mover in movers.items():
+        count = mover.result(CALL_TIMEOUT)
+        assert [(cluster.mounts[1] / parent / name).exists() for parent in "ab"] == [count % 2 == 0, count % 2 == 1]
 
 
 def test_waiting_command_is_told_to_retry(cluster: Cluster) -> None:

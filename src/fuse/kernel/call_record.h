@@ -185,6 +185,7 @@ class CallRecord : public std::enable_shared_from_this<CallRecord> {
   std::optional<EntryKey> stale_lookup;
 
   void Transfer(auto& archive) {
+    if (excluded_source_ != 0) ExcludeSource(excluded_source_.exchange(0));
     archive(last_regular_file, reply_time, is_in_path_walk, may_wait_for_inode, has_removed_name, redirection,
             stale_lookup, request_count_, request_time_, last_lookup_, lookup_of_previous_name_, retried_change_,
             refused_retry_, inode_retry_end_, inode_retry_deadline_, is_first_request_expected_,

@@ -128,7 +128,11 @@ Task<int> KernelNotifier::RunOnWorker(Function<int()> notify, TimePoint deadline
 }
 
 Task<> KernelNotifier::RunJob(Function<int()> notify, WorkerPool& pool, Future<int> result) {
-  result.Set(-co_await pool.Run(std::move(notify)));
+  const size_t probe_count = &pool == &probe_workers_ ? 1 : 0;
+  probe_count_ += probe_count;
+  const int error_number = -co_await pool.Run(std::move(notify));
+  probe_count_ -= probe_count;
+  result.Set(error_number);
 }
 
 }  // namespace firn

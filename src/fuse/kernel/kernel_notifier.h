@@ -44,7 +44,8 @@ class KernelNotifier {
   // The mount must answer requests until this returns.
   Task<> WaitUntilIdle() { return jobs_.WaitUntilAtMost(0); }
 
-  bool IsIdle() const { return jobs_.GetTaskCount() == 0; }
+  // Ignores ProbeInodeLock, which changes nothing.
+  bool IsIdle() const { return jobs_.GetTaskCount() == probe_count_; }
 
  private:
   static constexpr size_t kMaxThreadCount = 64;
@@ -59,6 +60,7 @@ class KernelNotifier {
 
   fuse_session* session_;
   absl::btree_multiset<Fid> invalidated_fids_;
+  size_t probe_count_ = 0;  // Among `jobs_`.
   WorkerPool workers_{"firn-notify", kMaxThreadCount};
   WorkerPool probe_workers_{"firn-probe", kMaxProbeThreadCount};  // No invalidation may wait for a probe's thread.
   TaskScope jobs_;

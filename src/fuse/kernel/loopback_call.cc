@@ -61,7 +61,7 @@ Task<int> LoopbackCall::Run(Function<bool()> call) const { return Run(std::move(
 Task<int> LoopbackCall::Run(Function<bool()> call, WorkerPool& pool) const {
   const CallToken token = std::make_shared<const EventLoop*>(&EventLoop::GetCurrent());
   std::erase_if(running_calls, [](const auto& entry) { return entry.expired(); });
-  running_calls.push_back(token);
+  if (!is_lock_probe_) running_calls.push_back(token);
   auto run_call = [call = std::move(call), thread = thread_, token = token]() mutable {
     const CallToken held_token = std::move(token);
     return GetKernel().RunOnPrivateThread([&](pid_t private_thread) {

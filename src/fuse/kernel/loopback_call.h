@@ -15,6 +15,13 @@ class WorkerPool;
 // System calls that the mount makes on its own file system, for what FUSE has no notification.
 class LoopbackCall {
  public:
+  // Such a call changes nothing, whichever process answers its requests.
+  static LoopbackCall CreateLockProbe() {
+    LoopbackCall call;
+    call.is_lock_probe_ = true;
+    return call;
+  }
+
   // Runs `call` on a new thread that has no descriptors and its own working directory. `call` returns whether it has
   // succeeded, and Run returns 0 or the errno. Waits for kernel locks, without a timeout.
   Task<int> Run(Function<bool()> call) const;
@@ -26,10 +33,12 @@ class LoopbackCall {
   // Any thread may call.
   static bool IsThreadOfAnyCall(pid_t thread);
 
-  // For the calls of the current event loop. One runs until both its thread and its task have ended.
+  // For the calls of the current event loop, except lock probes. One runs until both its thread and its task have
+  // ended.
   static bool IsAnyRunning();
 
  private:
+  bool is_lock_probe_ = false;
   std::shared_ptr<std::atomic<pid_t>> thread_ = std::make_shared<std::atomic<pid_t>>(-1);
 };
 

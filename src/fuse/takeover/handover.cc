@@ -15,6 +15,8 @@ constexpr Duration kPausePollInterval = 1ms;
 // The first covers the interval at which FaultSuspender polls its threads.
 constexpr Duration kFirstPauseTimeout = 250ms;
 constexpr Duration kMaxPauseTimeout = 600ms;
+// A busy mount needs this to work off the calls that a failed pause has delayed.
+constexpr Duration kMaxPauseInterval = 3s;
 
 }  // namespace
 
@@ -48,15 +50,17 @@ bool Handover::IsNeeded(const fuse_in_header& request) {
                              page_cache_.resizer.IsResizing(fid) || handlers.write_calls.IsJoiningCall(fid));
 }
 
+// A probe of a lock's queue may stay in the kernel. Under heavy load there is always one, behind a held request.
+bool Handover::MayWaitForKernelLock() const { return !notifier_.IsIdle() || LoopbackCall::IsAnyRunning(); }
+
 std::optional<std::string_view> Handover::FindRunningWork() const {
   const RequestHandlers& handlers = *dispatcher_.handlers;
   if (handlers.tasks.GetTaskCount() > dispatcher_.replayable_requests.size() || handlers.reads.HasUnsentReplies())
     return "requests that wait for the cluster";
   if (!handlers.write_calls.IsIdle() || !handlers.appends.IsIdle()) return "a write call of several requests";
   if (!handlers.faults.IsIdle()) return "a stopped thread";
-  if (!notifier_.IsIdle() || LoopbackCall::IsAnyRunning() || !page_cache_.updater.IsIdle() ||
-      !page_cache_.invalidator.IsIdle() || !handlers.mapped_pages.IsIdle() || !handlers.contents.IsIdle() ||
-      !handlers.owners.IsIdle()) {
+  if (MayWaitForKernelLock() || !page_cache_.updater.IsIdle() || !page_cache_.invalidator.IsIdle() ||
+      !handlers.mapped_pages.IsIdle() || !handlers.contents.IsIdle() || !handlers.owners.IsIdle()) {
     return "an update of the kernel's caches";
   }
   if (!client_.IsSettled()) return "a commit or a change of a lock";
@@ -98,13 +102,16 @@ Task<Status> Handover::RunWhilePaused(Function<Status()> hand_over) {
   const TimePoint deadline = GetNow() + kHandoverTimeout;
   std::optional<std::string_view> work = "a thread that has yet to process a reply";
   while (kernel_cache_.HasGrants() && GetNow() < deadline) co_await Sleep(kGrantPollInterval);
-  for (Duration timeout = kFirstPauseTimeout; GetNow() < deadline; timeout = std::min(2 * timeout, kMaxPauseTimeout)) {
+  Duration timeout = kFirstPauseTimeout;
+  for (Duration interval = 2 * timeout; GetNow() < deadline; interval = std::min(2 * interval, kMaxPauseInterval)) {
+    const TimePoint start_deadline = GetNow() + kMaxPauseTimeout;
+    while (MayWaitForKernelLock() && GetNow() < start_deadline) co_await Sleep(kPausePollInterval);
     work = co_await Pause(timeout);
     if (!work) break;
     spdlog::info("the pause for a takeover has waited {} ms for {}, and will be repeated", ToMilliseconds(timeout),
                  *work);
-    // A queue on a kernel lock must get more time than the pauses take from it.
-    co_await Sleep(2 * timeout);
+    timeout = std::min(2 * timeout, kMaxPauseTimeout);
+    co_await SleepUntil(std::min(GetNow() + interval, deadline));
   }
   if (work) {
     co_return Status(pb::UNAVAILABLE, fmt::format("the mount has waited {} s for {}; check `firn status` and try again",

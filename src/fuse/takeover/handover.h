@@ -6,8 +6,8 @@
 namespace firn {
 
 // Brings a MountServer to a point at which another one can continue its work, and carries its state there. At that
-// point the kernel caches nothing under a lease, no thread of the mount is in the kernel, no write is buffered, and
-// each unanswered request can be served from its beginning. See journal/takeover.md.
+// point the kernel caches nothing under a lease, no thread of the mount is changing its state, no write is buffered,
+// and each unanswered request can be served from its beginning. See journal/takeover.md.
 class Handover {
  public:
   // `serve_request` bypasses HoldRequest.
@@ -27,6 +27,7 @@ class Handover {
 
  private:
   bool IsNeeded(const fuse_in_header& request);
+  bool MayWaitForKernelLock() const;
   // What the pause waits for, or nothing.
   std::optional<std::string_view> FindRunningWork() const;
   // Holds requests for up to `timeout`. If it returns nothing, they are still held.

@@ -21,21 +21,19 @@ bool KernelCache::HasGrants() {
          std::ranges::any_of(entries_, [now](const auto& entry) { return !entry.second.HasEnded(now); });
 }
 
-// The index is sent as its nodes, in its order, so that the reader compares each key only with the previous one.
+// The reader indexes each record while that is in the processor's cache.
 void NodeTable::Transfer(StateArchive& archive) {
-  std::vector<Node> indexed_nodes;
-  indexed_nodes.reserve(nodes_by_key_.size());
-  for (const auto& [key, nodes] : nodes_by_key_) indexed_nodes.insert(indexed_nodes.end(), nodes.begin(), nodes.end());
-  std::ranges::sort(indexed_nodes);  // A seed must reproduce its simulation.
-  archive(nodes_, indexed_nodes, special_files_, root_status_, aliases_, alias_count_);
-  if (!archive.IsReading() || archive.HasFailed()) return;
-  for (const Node node : indexed_nodes) {
-    const auto record = nodes_.find(node);
-    if (record == nodes_.end()) return archive.RecordFailure();
-    const std::optional<EntryKey>& key = record->second.key;
-    if (!key) return archive.RecordFailure();
-    IndexNode(node, *key);
-  }
+  const uint64_t key_count = archive.TransferNumber(nodes_by_key_.size());
+  if (archive.IsReading()) nodes_by_key_.reserve(std::min(key_count, StateArchive::kMaxReservedCount));
+  archive.TransferHashMap(
+      nodes_,
+      [this](const auto& entry) {
+        if (entry.second.key) nodes_by_key_.prefetch(*entry.second.key);
+      },
+      [this](const auto& entry) {
+        if (entry.second.key) IndexNode(entry.first, *entry.second.key);
+      });
+  archive(special_files_, root_status_, aliases_, alias_count_);
 }
 
 void CallTable::Transfer(StateArchive& archive) {
