@@ -17,7 +17,11 @@ refused. So does a mount with `root_squash`. Such a user can usually read `clien
 | Refuse the thread's requests below any directory that it may not search | Chosen. The result does not depend on the cache |
 
 `CapabilityGuard` follows the locations in `NodeTable` to the root, with the attributes that the kernel was last given. It allows what the capability cannot have caused: a directory whose owner or group is
-not mapped in the thread's user namespace, as in a rootless container, and one above a bind mount of the thread. It cannot tell how a working directory was entered, so it refuses that too.
+not mapped in the thread's user namespace, as in a rootless container, and one above a bind mount or the root of the thread. It cannot tell how a working directory was entered, so it refuses that too,
+although 0.3.0 allowed it, and although the same user is allowed without the capability.
+
+The first version refused two more calls wrongly. In a chroot, `mountinfo` lists no mount that contains the root, so every file gave `EACCES`. And a file was judged by its last cached name, so
+for 30 s it stayed refused under another link or a new name. The thread's own lookup of the file now takes precedence.
 
 **Left.** `stat`, `access`, `chdir`, `O_PATH` and a watch of a cached name can send no request. With `--cache-file-names`, a file's directory is known only for the last 16,384 cached names.
 

@@ -88,7 +88,7 @@ void MountServer::DispatchRequest(const fuse_buf& buffer) {
   dispatcher_.raw_request = {static_cast<const char*>(buffer.mem), buffer.size};
   if (header.opcode == FUSE_INIT) dispatcher_.init_request = dispatcher_.raw_request;
   if (lock_prober_.ServeRequest(header) || expiry_probe_.ServeRequest(header)) return;
-  if (dispatcher_.handlers && dispatcher_.handlers->capabilities.IsDenied(header))
+  if (dispatcher_.handlers && dispatcher_.handlers->capabilities.IsDenied(header, dispatcher_.calls))
     return ReplyToRawRequest(session_, header, EACCES);
   RouteRequest(session_, buffer);
 }

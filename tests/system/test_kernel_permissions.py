@@ -14,12 +14,15 @@ from support.caching_mount import start_caching_mount
 from support.cluster import Cluster
 from support.errors import get_errno
 from support.marks import expect_failure, requires_root
-from support.users import OTHER_USER, OWNER
+from support.users import OTHER_USER, OWNER, ROOT
 
 pytestmark = [requires_root, pytest.mark.xdist_group("kernel_permissions")]
 
 LIBC = ctypes.CDLL(None, use_errno=True)
 IN_ALL_EVENTS = 0xFFF
+PR_SET_KEEPCAPS = 8
+CAPABILITY_VERSION = 0x20080522
+DAC_READ_SEARCH_MASK = 1 << 2
 ACL_NAME = "system.posix_acl_access"
 
 
@@ -112,6 +115,29 @@ def test_capability_of_another_user_does_not_open_a_cached_file_name(cluster: Cl
     create_file_below_private_directory(mount_point)
     result = run_with_capability("dac_read_search", "cat $0", mount_point / "private/public/file")
     assert (result.stdout, "Permission denied" in result.stderr) == ("", True)
+
+
+def test_capability_does_not_hinder_a_file_that_has_left_a_private_directory(cluster: Cluster) -> None:
+    _, mount_point = start_caching_mount(cluster)
+    create_file_below_private_directory(cluster.mounts[0])
+    (mount_point / "private/public/file").stat()
+    (cluster.mounts[0] / "private/public/file").rename(cluster.mounts[0] / "moved")
+    assert run_with_capability("dac_read_search", "cat $0", mount_point / "moved").stdout == "secret"
+
+
+def read_in_chroot_with_capability(root: Path, name: str) -> bytes:
+    os.chroot(root)
+    assert LIBC.prctl(PR_SET_KEEPCAPS, 1, 0, 0, 0) == 0
+    OTHER_USER.assume_identity()
+    effective_and_permitted_sets = (ctypes.c_uint32 * 6)(DAC_READ_SEARCH_MASK, DAC_READ_SEARCH_MASK)
+    assert LIBC.capset((ctypes.c_uint32 * 2)(CAPABILITY_VERSION), effective_and_permitted_sets) == 0
+    return Path("/", name).read_bytes()
+
+
+def test_capability_does_not_hinder_a_chroot_below_a_private_directory(directory: Path) -> None:
+    path = create_file_below_private_directory(directory)
+    assert ROOT.call(read_in_chroot_with_capability, path.parent, path.name) == b"secret"
+    assert ROOT.call(get_errno, read_in_chroot_with_capability, directory, "private/public/file") == errno.EACCES
 
 
 def test_capability_does_not_hinder_a_bind_mount_below_a_private_directory(directory: Path, tmp_path: Path) -> None:

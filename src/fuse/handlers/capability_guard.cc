@@ -4,9 +4,12 @@
 
 #include <sstream>
 
+#include <fmt/core.h>
+
 #include "client/caller.h"
 #include "common/permissions.h"
 #include "fuse/callers/group_cache.h"
+#include "fuse/kernel/working_directories.h"
 #include "runtime/kernel.h"
 #include "runtime/mount_info.h"
 #include "runtime/proc_files.h"
@@ -50,28 +53,43 @@ bool HasMountBetween(pid_t thread, const std::filesystem::path& ancestor, const 
 
 }  // namespace
 
-bool CapabilityGuard::IsDenied(const fuse_ctx& caller, Node node) {
+// The last cached name may be another link or a former name, so the thread's own lookup takes precedence.
+const EntryKey* CapabilityGuard::FindFileName(Fid fid, pid_t thread, CallTable* calls) {
+  const EntryKey* granted_name = kernel_cache_.FindGrantedName(fid);
+  const CallRecord* call = granted_name != nullptr && calls != nullptr ? calls->FindRecord(thread) : nullptr;
+  if (call == nullptr) return granted_name;
+  for (const CallRecord::LookupResult* lookup : call->ListLookups()) {
+    if (lookup->fid == fid) return &lookup->key;
+  }
+  return granted_name;
+}
+
+bool CapabilityGuard::IsDenied(const fuse_ctx& caller, Node node, CallTable* calls) {
   if (caller.uid == 0 || root_squash_ || (GetKernel().ReadCapabilities(caller.pid) & kSearchCapabilities) == 0)
     return false;
-  const EntryKey* name = nodes_.Contains(node) ? nodes_.FindLocation(node) : kernel_cache_.FindGrantedName(node);
+  const EntryKey* name = nodes_.Contains(node) ? nodes_.FindLocation(node) : FindFileName(node, caller.pid, calls);
   if (name == nullptr) return false;
   const Caller user(caller.uid, caller.gid, [&caller] { return ParseGroups(ReadProcFile(caller.pid, "status")); });
+  std::vector<Node> descendants = {node};  // Of `ancestor`. One of them may be the root of a chroot.
   const EntryKey* location = name;
   for (size_t depth = 0; location != nullptr && depth < NodeTable::kMaxDepth; ++depth) {
     const Node ancestor = location->first;
     const NodeTable::LastStatus* status = nodes_.FindStatus(ancestor);
     if (status != nullptr && NeedsCapabilityToSearch(user, caller.pid, *status)) {
+      if (std::ranges::count(descendants, GetNodeOfPath(fmt::format("/proc/{}/root", caller.pid))) > 0) return false;
       const auto parent_path = nodes_.FindPath(name->first);
       return !parent_path || !HasMountBetween(caller.pid, *nodes_.FindPath(ancestor), *parent_path / name->second);
     }
+    descendants.push_back(ancestor);
     location = nodes_.FindLocation(ancestor);
   }
   return false;
 }
 
-bool CapabilityGuard::IsDenied(const fuse_in_header& header) {
+bool CapabilityGuard::IsDenied(const fuse_in_header& header, CallTable& calls) {
   const auto is_denied = [&](uint64_t node_id) {
-    return IsDenied({.uid = header.uid, .gid = header.gid, .pid = static_cast<pid_t>(header.pid)}, ToNode(node_id));
+    return IsDenied({.uid = header.uid, .gid = header.gid, .pid = static_cast<pid_t>(header.pid)}, ToNode(node_id),
+                    &calls);
   };
   switch (header.opcode) {
     case FUSE_RENAME:

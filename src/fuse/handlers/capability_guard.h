@@ -17,12 +17,15 @@ class CapabilityGuard {
       : nodes_(nodes), kernel_cache_(kernel_cache), root_squash_(root_squash) {}
 
   // For a request on `node`. Makes no system call for uid 0, and one for a thread without those capabilities.
-  bool IsDenied(const fuse_ctx& caller, Node node);
+  // Only a file needs `calls`.
+  bool IsDenied(const fuse_ctx& caller, Node node, CallTable* calls = nullptr);
   // The same for a whole request. False for a lookup, which needs LookupHandler's reply, and for a request that can
   // belong to an open file.
-  bool IsDenied(const fuse_in_header& header);
+  bool IsDenied(const fuse_in_header& header, CallTable& calls);
 
  private:
+  const EntryKey* FindFileName(Fid fid, pid_t thread, CallTable* calls);
+
   const NodeTable& nodes_;
   KernelCache& kernel_cache_;
   const bool root_squash_;
