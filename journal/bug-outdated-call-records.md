@@ -41,6 +41,15 @@ The checker's exception for slow renames is gone, and `mount_race_test` runs eac
 **Cost.** One read of `/proc/TID/syscall` if a thread's first request after a pause of 100 ms is a lookup that finds its name. A busy thread pays nothing.
 If the thread has yet to sleep, that read was repeated after 1 ms. The delay now starts at 30 us.
 
+**That choice detached mounts.** The mount knows only the last component of the source, so any name `x` that had been cached and changed within 30 s, in any directory, counted as the lost source.
+After `rmdir c/x`, `mv a/x b/x` from a new process got `ESTALE` for its lookup, and the kernel unhashed `a/x` with the mounts below it. `mv -n` made its open target show as deleted. Three rules now apply:
+
+- The mount's own removal of a name ends its record, because it had the directory's lock.
+- A changed name counts only if a probe does not get its directory's lock within 100 ms. A rename holds that lock from before its first lookup.
+- A name with a mount at or below it always gets its true result. That also covers a concurrent revocation.
+
+Left: if another mount has changed a cached name in one of the rename's own two directories, an open target of a refused rename can show as deleted in `/proc/PID/fd`.
+
 ## The second lookup of a refused target
 
 One of 1,200 seeds, without any fault, gave `ESTALE` for `RENAME_NOREPLACE`. The retry's lookup of the target ended the record, because the kernel was going to give `EEXIST`. But the result

@@ -68,7 +68,9 @@ Task<> RemovalHandlers::Apply(Request& request, Change change, absl::FunctionRef
     status = co_await RenameOverChangedDirectory(request, attempt, deadline, send_mutation);
   if (status.code() == pb::ENTRY_CHANGED) co_return RequestRetry(request, std::move(change));
   if (status.ok() && change.source) nodes_.RecordRename(moved_node, *change.source, change.removed);
-  if (status.ok() && change.source) kernel_cache_.RecordRename(*change.source, find_lookup(*change.source).fid);
+  if (status.ok() && change.source) kernel_cache_.RecordOwnChange(*change.source, find_lookup(*change.source).fid);
+  if (status.ok() && nodes_.IsKnown(removed.node))
+    kernel_cache_.RecordOwnChange(change.removed, nodes_.GetFid(removed.node));
   if (status.ok() && !change.source) nodes_.RecordRemoval(change.removed);
   if (status.ok()) call.ClearLookups();
   request.Reply(MapRemovedParent(status));

@@ -127,8 +127,12 @@ class KernelCache final : public CacheObserver {
     granted_names_.VisitUnexpiredEntries(visit);
   }
   void EraseGrantedName(Fid fid) { granted_names_.Erase(fid); }
-  // This mount has renamed `source`, with its directory locked, so no running call has taken that name from the cache.
-  void RecordRename(const EntryKey& source, Fid fid);
+  // This mount has changed `name` with its directory locked, so no running rename has taken that name from the cache.
+  void RecordOwnChange(const EntryKey& name, Fid fid);
+  // False if no running rename has taken a name in `directory` from the cache, because the directory's lock was free.
+  Task<bool> MayBeLocked(Node directory) {
+    co_return !co_await notifier_.ProbeInodeLock(directory, GetNow() + kLeaseMargin);
+  }
 
   struct RevokedEntry {
     EntryKey key;

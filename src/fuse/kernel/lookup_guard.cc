@@ -150,7 +150,8 @@ Task<std::optional<EntryKey>> LookupGuard::FindChangedGrantedName(const RenamedN
     superuser.timeout = std::max(deadline - GetNow(), Duration::zero());
     const Result<InodeInfo> inode =
         co_await client_.LookupForTraversal(superuser, nodes_.GetFid(key.first), key.second);
-    if (!inode.ok() || inode->attributes.fid() != fid) co_return key;
+    if (inode.ok() && inode->attributes.fid() == fid) continue;
+    if (key.first == target.first || co_await kernel_cache_.MayBeLocked(key.first)) co_return key;
   }
   co_return std::nullopt;
 }
@@ -165,6 +166,8 @@ Task<LookupGuard::Reply> LookupGuard::ChooseReplyForExistingTarget(CallRecord& c
   if (!names || names->is_in_path_walk || !names->source.MayBe(source) || !names->target.MayBe(key))
     co_return Reply::kResult;
   call.DiscardRetryOfOtherNames(names->source.name, names->target.name);
+  // The other replies would detach such a mount. Its dentry is older than the rename's lookup of the source.
+  if (co_await HasMountAtOrBelow(key, fid)) co_return Reply::kResult;
   // With equal names, this can be the source's lookup after one of an earlier call. A retry starts without those. An
   // absent directory would also lose the mounts below it, if the kernel has a dentry for it.
   const bool is_target = !names->source.MayBe(key) || call.IsRetryOfRemoval(key);
@@ -184,6 +187,13 @@ Task<LookupGuard::Reply> LookupGuard::ChooseReplyForExistingTarget(CallRecord& c
   }
   call.stale_lookup = key;
   co_return Reply::kStale;
+}
+
+Task<bool> LookupGuard::HasMountAtOrBelow(const EntryKey& key, Fid fid) {
+  const auto is_replaced = [&](Node node) { return nodes_.IsHashed(node) && nodes_.GetFid(node) != fid; };
+  const std::optional<std::filesystem::path> parent = nodes_.FindPath(key.first);
+  if (!parent || std::ranges::any_of(nodes_.FindNodes(key), is_replaced)) co_return false;
+  co_return co_await submounts_.IsAtOrBelow((*parent / key.second).lexically_normal());
 }
 
 Task<bool> LookupGuard::NeedsDirectoryPlaceholder(CallRecord& call, const EntryKey& key, Fid fid,

@@ -42,13 +42,16 @@ class LookupGuard {
   std::optional<EntryKey> FindLostCachedName(const CallRecord& call, const EntryKey& key, Fid fid);
   // Whether any cached name has been revoked since just before the thread's request arrived.
   bool HasConcurrentRevocation(const CallRecord& call) const;
-  // A name other than `target` that the kernel has cached, that may be `name`, and that may have lost its inode since.
+  // A name other than `target` that the kernel has cached, that may be `name`, that may have lost its inode since, and
+  // whose directory is locked.
   Task<std::optional<EntryKey>> FindChangedGrantedName(const RenamedName& name, const EntryKey& target);
   // Records any of these names as the thread's previous lookup, if the thread is renaming it to `key`.
   Task<> RecordCachedSource(CallRecord& call, const EntryKey& key, Fid fid);
   bool IsCurrentName(const EntryKey& key, Fid fid);
   // For a rename that the kernel would refuse, and that may have lost its source. kResult if `key` is not its target.
   Task<Reply> ChooseReplyForExistingTarget(CallRecord& call, const EntryKey& key, Fid fid);
+  // False if that is unknown, or if the kernel's dentry of `key` is that of another directory than `fid`.
+  Task<bool> HasMountAtOrBelow(const EntryKey& key, Fid fid);
   Task<bool> NeedsDirectoryPlaceholder(CallRecord& call, const EntryKey& key, Fid fid, RenameLoopGuard::Action action);
   // Whether the directory `fid` is known to have entries. The retry of a rename to `key` can then fail with ENOTEMPTY.
   Task<bool> CheckTargetHasEntries(CallRecord& call, const EntryKey& key, Fid fid);
@@ -57,6 +60,7 @@ class LookupGuard {
   const NodeTable& nodes_;
   KernelCache& kernel_cache_;
   RenameLoopGuard loops_;
+  Submounts submounts_;
 };
 
 }  // namespace firn

@@ -77,6 +77,12 @@ Task<> Submounts::RecordMove(std::string former_name) {
   if (GetNow() < expiry_ && co_await MayBeAtOrBelow(std::move(former_name))) expiry_ = GetNow();
 }
 
+Task<bool> Submounts::IsAtOrBelow(std::filesystem::path path) {
+  const std::shared_ptr<const MountPaths> paths = co_await ListPaths();
+  const auto has_prefix = [&path](const auto& mount_path) { return RemovePathPrefix(mount_path, path).has_value(); };
+  co_return paths&& std::ranges::any_of(*paths, has_prefix);
+}
+
 Task<bool> Submounts::MayBeAtOrBelow(std::string name) {
   const std::shared_ptr<const MountPaths> paths = co_await ListPaths();
   const auto has_name = [&name](const std::filesystem::path& path) {

@@ -28,6 +28,8 @@ class Submounts {
   Task<std::shared_ptr<const MountPaths>> ListPaths();
   // False only if none of these paths has the component `name`.
   Task<bool> MayBeAtOrBelow(std::string name);
+  // False if they are unknown. `path` is relative to the root.
+  Task<bool> IsAtOrBelow(std::filesystem::path path);
   // Scans again, unless such scans would take over a tenth of the time and the last was under a second ago.
   Task<> RefreshPaths();
   // Drops a scan in which a path has the component `former_name`.
