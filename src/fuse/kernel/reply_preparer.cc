@@ -158,7 +158,7 @@ Task<Status> ReplyPreparer::PrepareReply(pb::Attributes& attributes, ReplyKind k
   const bool is_current = is_synchronized && version >= file->size_version;
   if (!IsConditional(kind)) {
     if (kind != ReplyKind::kTruncate && (!is_current || !may_shrink)) {
-      attributes.set_size(is_synchronized ? file->max_size : file->min_size);
+      attributes.set_size(is_synchronized ? file->max_size : std::max(file->min_size, file->written_end));
     }
     file->kernel_mtime = attributes.mtime();
     if (file->has_pages && (attributes.size() != file->min_size || attributes.size() != file->max_size))

@@ -404,6 +404,18 @@ TEST_F(SendfileRaceTest, SeesAWriteDuringAStarvedTruncation) {
   EXPECT_EQ(SendBlock(kWrittenEnd).size(), kBlockSize);
 }
 
+// The kernel applies the size in any reply to a SETATTR, and drops the pages beyond it.
+TEST_F(SendfileRaceTest, SeesAnOwnWriteAfterAChmodBesideABlockedInvalidation) {
+  constexpr uint64_t kWrittenEnd = 9 * kBlockSize;
+  ASSERT_EQ(world_.Run(WriteBlock(writer_, written_file_, kWrittenEnd)), 0);
+  auto draw_delay = std::exchange(Cluster::Get().kernel.draw_worker_delay, [] { return kLongDelay; });
+  EXPECT_EQ(world_.Run(reader_.model.ChangeMode(reader_.thread, path_, S_IRWXU)), 0);
+  EXPECT_EQ(read_file_.dentry->inode->attributes.size, kWrittenEnd);
+  EXPECT_EQ(SendBlock(kWrittenEnd), std::string(kBlockSize, 'x'));
+  Cluster::Get().kernel.draw_worker_delay = std::move(draw_delay);
+  world_.RunFor(4 * kLongDelay);
+}
+
 // An expected failure, which README.md lists: the correct result is the block. The first writes make the shard classify
 // the mount as slow.
 TEST_F(SendfileRaceTest, MissesAWriteOnASlowMount) {
