@@ -42,4 +42,11 @@ The test of that bound now shrinks the file too. The cost is one notification on
 | Give a slow mount's kernel a larger size, so that reads reach it | `lseek`, appends and `FIONREAD` use that size too |
 
 The manual has listed this case among the mount's limits since before 0.3.0. The simulator's checker exempted only paused mounts, so any shift of its seeds could fail it.
-It now accepts an earlier version from `sendfile` during and for up to 7 s after an outage or a latency of over 100 ms, and still refuses bytes that were never written.
+It first accepted any earlier version from `sendfile` during and for up to 7 s after an outage or a latency of over 100 ms, which would also have hidden a page that is never dropped, or a
+mount that misses its own write. Now only a change by another mount that ended in that time may be missed, and only for 1 s in which the servers ran. Without any exemption, none of 2,300 seeds failed for a slow mount.
+
+## A reply that omitted the mount's own write
+
+One of those seeds ended a `sendfile` before a block that its own mount had written. The kernel applies the size in every reply to a `SETATTR`. If the mount's update of the pages was blocked for 1 s, such a
+reply had `min_size`, which includes an extending write only after the next reply with attributes to the writing thread. So a `chmod` lowered the kernel's size, which drops the pages beyond it. The reply now includes
+`written_end`: its caller holds the inode's lock, so the kernel already has that size. The test is `SendfileRaceTest.SeesAnOwnWriteAfterAChmodBesideABlockedInvalidation`.

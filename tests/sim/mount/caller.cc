@@ -145,9 +145,9 @@ Task<> SimulatedCaller::CheckAccess(const FileHistory& history) {
 Task<> SimulatedCaller::ReadBlock(const FileHistory& history, const KernelModel::File& file) {
   // The kernel serves sendfile without asking a paused or slow mount, so that may be stale; see docs/mount.md.
   const bool uses_attributes = state_.scenario.faults == MountScenario::Faults::kPausedMounts || random_.Draw(0.7);
-  const size_t first_index =
-      uses_attributes || GetNow() >= state_.slow_mount_end_time ? history.GetCompletedIndex() : 0;
   const uint64_t block = random_.GetBelow(FileHistory::kMaxBlockCount);
+  const size_t first_index =
+      uses_attributes ? history.GetCompletedIndex() : history.GetAnnouncedIndex(&model_, block, state_.GetUptime());
   const std::string description =
       Describe(fmt::format("{} of block {} of", uses_attributes ? "read" : "sendfile", block), history.GetPath());
   std::string data;
@@ -169,7 +169,7 @@ Task<> SimulatedCaller::ChangeMode(FileHistory& history) {
                            model_.ChangeMode(thread_, history.GetPath(), mode)) != 0) {
     co_await Sleep(kRetryDelay);
   }
-  history.EndChange();
+  history.EndChange(&model_, state_.GetAnnouncementDeadline());
 }
 
 // Without faults a write counts from its return, and otherwise from its fsync.
@@ -194,7 +194,7 @@ Task<> SimulatedCaller::ChangeContent(FileHistory& history, KernelModel::File& f
           co_await MakeCall(Describe("fsync", history.GetPath()), model_.Sync(thread_, file), {ESTALE}) != 0)) {
     co_await Sleep(kRetryDelay);
   }
-  history.EndChange();
+  history.EndChange(&model_, state_.GetAnnouncementDeadline());
 }
 
 Task<> SimulatedCaller::RunFileCalls() {

@@ -18,6 +18,8 @@ struct WorkloadState {
   Random& random;
   TimePoint end_time;
   TimePoint slow_mount_end_time;  // Until then, an outage or a high latency can make a shard count a mount as slow.
+  TimePoint outage_end_time;
+  Duration total_outage_duration{};  // Until `outage_end_time`.
   std::deque<FileHistory> files;
   std::deque<std::vector<NameCall>> name_calls;
   std::map<std::string, TimeHistory> directory_times;
@@ -25,6 +27,11 @@ struct WorkloadState {
   uint64_t call_count = 0;
   uint64_t failed_call_count = 0;
   uint64_t long_call_count = 0;  // Of over 10 s.
+
+  // For how long the metadata servers have run.
+  Duration GetUptime() const { return std::max(GetNow(), outage_end_time).time_since_epoch() - total_outage_duration; }
+  // For a change that ends now. A shard does not wait for a slow mount, which gets the revocation with its next poll.
+  Duration GetAnnouncementDeadline() const { return GetUptime() + (GetNow() < slow_mount_end_time ? 1s : 0s); }
 };
 
 // One thread of an application. Each Run function makes random calls until the end of the run.

@@ -18,6 +18,28 @@ bool FileHistory::HasVersion(size_t first_index, FunctionRef<bool(const Version&
   return std::ranges::any_of(std::span(versions_).subspan(first_index), matches);
 }
 
+void FileHistory::EndChange(const KernelModel* writer, Duration announcement_deadline) {
+  completed_index_ = versions_.size() - 1;
+  versions_.back().writer = writer;
+  versions_.back().announcement_deadline = announcement_deadline;
+}
+
+size_t FileHistory::GetAnnouncedIndex(const KernelModel* reader, uint64_t block, Duration uptime) const {
+  const auto find_stamp = [&](size_t index) {
+    const std::vector<uint32_t>& stamps = versions_[index].stamps;
+    return block < stamps.size() ? std::optional(stamps[block]) : std::nullopt;
+  };
+  size_t index = completed_index_;
+  for (; index > 0; --index) {
+    const Version& version = versions_[index];
+    const bool is_announced = version.writer == reader || uptime >= version.announcement_deadline;
+    if (is_announced && find_stamp(index) != find_stamp(index - 1)) break;
+  }
+  // The versions after `index` may have left the block unchanged.
+  while (index < completed_index_ && find_stamp(index + 1) == find_stamp(index)) ++index;
+  return index;
+}
+
 void FileHistory::CheckStatus(size_t first_index, std::string_view call, mode_t mode, uint64_t size) const {
   const Version& expected = versions_[first_index];
   if (!HasVersion(first_index, [&](const Version& version) { return version.mode == mode; }))

@@ -10,6 +10,8 @@
 
 namespace firn::sim {
 
+class KernelModel;
+
 // The versions of one inode's mode and content. Its changes do not overlap, so a read must show a version from the last
 // change that had ended at its start to the last that had begun at its end.
 class FileHistory {
@@ -21,6 +23,8 @@ class FileHistory {
   struct Version {
     mode_t mode = 0;
     std::vector<uint32_t> stamps;  // 0 for a hole.
+    const KernelModel* writer = nullptr;
+    Duration announcement_deadline{};  // The servers' uptime by which every mount has dropped earlier versions.
   };
 
   FileHistory(std::string path, mode_t mode) : path_(std::move(path)), versions_{{mode}} {}
@@ -31,10 +35,12 @@ class FileHistory {
 
   // The caller holds `change_lock` from before BeginChange until after EndChange, and edits the returned version.
   Version& BeginChange() { return versions_.emplace_back(Version(versions_.back())); }
-  void EndChange() { completed_index_ = versions_.size() - 1; }
+  void EndChange(const KernelModel* writer, Duration announcement_deadline);
 
   // Each check needs the result of this from before its call.
   size_t GetCompletedIndex() const { return completed_index_; }
+  // The same for a read of `block` that sends no request, at the servers' `uptime`.
+  size_t GetAnnouncedIndex(const KernelModel* reader, uint64_t block, Duration uptime) const;
   bool HasChangedSince(size_t first_index) const { return first_index + 1 < versions_.size(); }
   void CheckStatus(size_t first_index, std::string_view call, mode_t mode, uint64_t size) const;
   void CheckBlock(size_t first_index, std::string_view call, uint64_t block, std::string_view data) const;

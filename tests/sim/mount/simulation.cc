@@ -156,6 +156,8 @@ class MountSimulation {
       if (!random_.Draw(0.5)) return;
       const auto duration = random_.ChooseOneOf<Duration>({3s, 8s, 8s, 14s, 40s});
       state_.slow_mount_end_time = world_.GetNow() + duration + kMaxFaultInterval + kRecoveryTime;
+      state_.outage_end_time = world_.GetNow() + duration;
+      state_.total_outage_duration += duration;
       PauseProcesses(meta_nodes_, duration);
     }
   }
