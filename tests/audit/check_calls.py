@@ -82,7 +82,7 @@ class CallChecker:
     def is_ended_by_takeover(self, call: Call) -> bool:
         return (
             call.error is None
-            and any("has been replaced" in line for line in call.result["errors"])
+            and any("has been replaced" in line for line in call.result.get("errors", ()))
             and call.result["status"] == 75
             and any(
                 f"{call.host}:{call.mount}" in fault.arguments.get("replaced_mounts", ())

@@ -114,7 +114,7 @@ def test_renewed_certificate_replaces_an_expired_one_while_others_keep_theirs(cl
 @pytest.mark.parametrize(
     ("words", "expected"),
     [
-        ("sta", ["status"]),
+        ("sta", ["stage", "status"]),
         ("hsm rel", ["release"]),
         ("hsm restore -r --wa", ["--wait"]),
         ("serve --log-format ''", ["text", "json"]),
