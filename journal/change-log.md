@@ -44,3 +44,14 @@ The first shard tells the others. A new shard can get a directory before that me
 A transaction that was planned just before the registration has no record, even if it commits after it. Its call overlaps the `register`.
 
 Records are dropped a quarter of the limit at a time. Dropping one for each new one would overtake a reader at the gap again and again.
+
+## Cost
+
+The main job at 6,000 operations a second on 32 cores, in steps of 6 s, without a restore (`bench/time_queries.py`):
+
+| p50 / p99 in ms | Round 1 | Round 2 | Round 3 |
+| --- | --- | --- | --- |
+| No consumer | 1.32 / 5.32 | 1.28 / 5.18 | 1.28 / 5.65 |
+| One consumer | 1.41 / 7.47 | 1.21 / 5.08 | 1.43 / 6.23 |
+
+The median rose by 4% on average, and the rounds differ by more than that. **So the bound of 5% is neither shown nor refuted**; the held rate was not measured. `read --json` printed 32,000 records in 0.45 to 0.50 s.

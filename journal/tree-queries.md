@@ -43,3 +43,12 @@ so that a tree of `cp -al` copies cannot exhaust the memory of a process that al
 
 A worker thread with a snapshot would leave the loop alone, but each snapshot first writes the store's buffer back, and it could not see handles or intents. So queries run on the loop, in steps of 128 entries.
 After 200 us they pause for as long as they ran if the shard has changed in the last 100 ms, and otherwise only yield. Inodes with neighbouring FIDs are read with one scan, which bypasses the cache that the main job uses.
+
+## Results
+
+`docs/queries.md` has the table. It is one run of three rounds, with 24 s of waiting for CPUs in 268 s; `find` ran for 5 s of each.
+
+- With a condition on inodes, `firn find` is 30 to 41 times as fast as `find`. **For names alone it is only 3 times**, because `find` then needs no attributes.
+- The output is the limit, not the shards: `du` reads the same 10 million inodes in a quarter of the time. Each `ioctl` carries 16 KiB, and the mount's loop spends 0.5 us on each printed name. A pipe to the command would be the next step.
+- `EscapeName` took most of the command's time. A test for plain ASCII cut its user time for 2 million paths from 2.46 to 0.66 s.
+- Queries on a mount that also runs the main job, and on a store that is larger than the memory, were not timed.
