@@ -55,3 +55,16 @@ The main job at 6,000 operations a second on 32 cores, in steps of 6 s, without 
 | One consumer | 1.41 / 7.47 | 1.21 / 5.08 | 1.43 / 6.23 |
 
 The median rose by 4% on average, and the rounds differ by more than that. **So the bound of 5% is neither shown nor refuted**; the held rate was not measured. `read --json` printed 32,000 records in 0.45 to 0.50 s.
+
+## What a second reading found
+
+Single runs on real processes, at a load average of 100 to 300. Eight clients on two mounts made 22,232 changes during 8 kills and pauses of metadata nodes and the addition of two shards, while a consumer read and cleared:
+each had its record and its path. All faults below came from reading.
+
+| Fault | Before | Fix |
+| --- | --- | --- |
+| An `fallocate` within the size changes the times and no `data_version` | No record | The state machine logs it as a `write`, as it does a truncation to the same size |
+| Equal `chmod` calls on a split directory share one transaction | 118 records for 150 calls | The entry that stores the shared reply has the record |
+| Step 1 of the search for a path read all later links of a file in one go, and compared each with all before it | 30,000 links stopped the shard for 2.4 s | The shard returns pages of records, and the reader follows them. Yielding inside the request was rejected: it could outlast every attempt's timeout. The longest call beside it then took 0.04 s |
+| The reader took each new link as the file's name, and forgot it at any unlink | 2,000 rounds of link, unlink and `chmod` took 7.7 s to read, which is quadratic | It keeps a name until that name is removed: 0.1 s |
+| A `deregister` whose reply was lost | "There is no such consumer" | It looks the consumer up first |

@@ -53,6 +53,15 @@ Task<Status> ReadChanges(ShardRouter& router, std::string name, JobOutput& outpu
   }
 }
 
+// A repeat of the removal, after a lost reply, finds no consumer.
+Task<Status> DeregisterConsumer(ShardRouter& router, std::string name) {
+  FIRN_CO_RETURN_IF_ERROR(co_await FindConsumer(router, {}, name));
+  pb::ChangeLogCommand command;
+  command.set_remove(std::move(name));
+  const Status status = (co_await CallRegistry(router, std::move(command))).status();
+  co_return status.code() == pb::NOT_FOUND ? Status() : status;
+}
+
 Task<Status> ListConsumers(ShardRouter& router, JobOutput& output) {
   const Result<pb::ChangeConsumers> registry = co_await CallRegistry(router, {});
   FIRN_CO_RETURN_IF_ERROR(registry);
@@ -80,9 +89,9 @@ Task<Status> RunSubcommand(ShardRouter& router, const pb::ChangeLogJob& job, Job
   if (job.has_add()) co_return co_await RegisterConsumer(router, job.add());
   if (job.has_read()) co_return co_await ReadChanges(router, job.read(), output);
   if (job.has_lists_consumers()) co_return co_await ListConsumers(router, output);
+  if (job.has_remove()) co_return co_await DeregisterConsumer(router, job.remove());
   pb::ChangeLogCommand command;
   if (job.has_clear()) *command.mutable_clear() = job.clear();
-  if (job.has_remove()) command.set_remove(job.remove());
   co_return (co_await CallRegistry(router, std::move(command))).status();
 }
 

@@ -12,10 +12,11 @@ constexpr size_t kWindowSize = 8192;
 // The mount's other requests run between this many records.
 constexpr size_t kRecordsPerTurn = 128;
 
-std::set<Fid> ListNeededFids(const std::deque<pb::ChangeRecord>& records) {
+std::set<Fid> ListNeededFids(const std::deque<pb::ChangeRecord>& records, size_t record_count) {
   std::set<Fid> needed_fids;
   std::set<Fid> named_fids;
-  for (const pb::ChangeRecord& record : records) {
+  for (size_t index = 0; index < record_count; ++index) {
+    const pb::ChangeRecord& record = records[index];
     const bool has_names = record.has_added() || record.has_removed();
     for (const Fid fid : {record.added().parent(), record.removed().parent(), has_names ? 0 : record.fid()}) {
       if (fid != 0 && !named_fids.contains(fid)) needed_fids.insert(fid);
@@ -128,13 +129,15 @@ Task<Status> ChangeLogReader::SkipGap(WallTime end_time) {
 }
 
 Task<Status> ChangeLogReader::ReportRecords(std::deque<pb::ChangeRecord> records) {
-  for (; !records.empty(); records.pop_front()) {
-    if (records.size() % kRecordsPerTurn == 0) {
-      co_await Sleep(0s);
-      co_await output_.WaitForSpace();
+  names_.LimitSize();
+  for (bool has_fetched = false; !records.empty(); records.pop_front()) {
+    if (records.size() % kRecordsPerTurn == 0) co_await Sleep(0s);
+    co_await output_.WaitForSpace();
+    while (!TryReportRecord(records.front())) {
+      // After the first fetch, only a name is missing that a record of this window has removed.
+      const size_t record_count = std::exchange(has_fetched, true) ? 1 : records.size();
+      FIRN_CO_RETURN_IF_ERROR(co_await names_.Fetch(ListNeededFids(records, record_count), cursor_));
     }
-    while (!TryReportRecord(records.front()))
-      FIRN_CO_RETURN_IF_ERROR(co_await names_.Fetch(ListNeededFids(records), cursor_));
   }
   co_return Status();
 }

@@ -38,12 +38,36 @@ Result<std::string> PastNames::BuildPath(Fid fid) const {
   return name == names_.end() ? Result<std::string>(pb::NO_DATA) : BuildPath(name->second);
 }
 
+// A name stays until it is removed. Otherwise each temporary link would cost a search of all later records.
 void PastNames::ApplyRecord(const pb::ChangeRecord& record) {
+  const auto name = names_.find(record.fid());
+  const bool is_known = name != names_.end() && name->second.parent() != 0;
+  if (is_known && record.type() != pb::ChangeRecord::RENAME && !IsSameName(name->second, record.removed())) return;
   if (record.has_added()) {
-    if (names_.size() < 2 * kMaxCachedNameCount || names_.contains(record.fid())) names_[record.fid()] = record.added();
+    names_[record.fid()] = record.added();
   } else if (record.has_removed()) {
     names_.erase(record.fid());
   }
+}
+
+void PastNames::LimitSize() {
+  if (names_.size() > kMaxCachedNameCount) names_.clear();
+}
+
+void PastNames::Answer::AddPage(pb::FindPastNamesResponse::Inode page) {
+  has_more_records = false;
+  parents.clear();
+  for (const pb::ChangeRecord& record : page.records()) {
+    if (record.has_removed() && later_names.erase({record.removed().parent(), record.removed().name()}) == 0) {
+      name = record.removed();
+      return;
+    }
+    if (record.has_added()) later_names.emplace(record.added().parent(), record.added().name());
+    last_sequence = record.sequence();
+  }
+  has_more_records = page.has_more_records();
+  name = std::move(*page.mutable_name());
+  parents.assign(page.parents().begin(), page.parents().end());
 }
 
 Fid PastNames::FindUnknownAncestor(Fid fid) const {
@@ -56,7 +80,6 @@ Fid PastNames::FindUnknownAncestor(Fid fid) const {
 }
 
 Task<Status> PastNames::Fetch(std::set<Fid> fids, const pb::ChangeCursor& cursor) {
-  if (names_.size() > kMaxCachedNameCount) names_.clear();
   while (true) {
     std::set<Fid> unknown_fids;
     for (const Fid fid : fids) unknown_fids.insert(FindUnknownAncestor(fid));
@@ -74,8 +97,8 @@ Task<Status> PastNames::FetchLevel(std::set<Fid> fids, const pb::ChangeCursor& c
   std::map<Fid, std::vector<Fid>> children_by_directory;
   fids.clear();
   for (const auto& [fid, answer] : answers) {
-    for (const Fid parent : answer.parents()) children_by_directory[parent].push_back(fid);
-    if (!answer.parents().empty()) fids.insert(fid);
+    for (const Fid parent : answer.parents) children_by_directory[parent].push_back(fid);
+    if (!answer.parents.empty()) fids.insert(fid);
   }
   std::multimap<Fid, pb::ParentAndName> present_names;
   Status status;
@@ -89,28 +112,32 @@ Task<Status> PastNames::FetchLevel(std::set<Fid> fids, const pb::ChangeCursor& c
   FIRN_CO_RETURN_IF_ERROR(co_await AskLogs(fids, cursor, answers));
 
   for (const auto& [fid, answer] : answers) {
-    pb::ParentAndName& name = names_[fid] = answer.name();
+    pb::ParentAndName& name = names_[fid] = answer.name;
     for (auto [present, end] = present_names.equal_range(fid); present != end && name.parent() == 0; ++present) {
-      if (std::ranges::none_of(answer.later_names(), std::bind_front(IsSameName, std::cref(present->second))))
-        name = present->second;
+      if (!answer.later_names.contains({present->second.parent(), present->second.name()})) name = present->second;
     }
   }
   co_return Status();
 }
 
-Task<Status> PastNames::AskLogs(const std::set<Fid>& fids, const pb::ChangeCursor& cursor, Answers& answers) {
+Task<Status> PastNames::AskLogs(std::set<Fid> fids, const pb::ChangeCursor& cursor, Answers& answers) {
   Status status;
   TaskScope calls;
-  for (auto fid = fids.begin(); fid != fids.end() && status.ok();) {
-    const ShardId shard = GetShard(*fid);
-    pb::FindPastNamesRequest request;
-    request.set_sequence(GetSequence(cursor, shard));
-    for (; fid != fids.end() && GetShard(*fid) == shard && request.fids_size() < kFidsPerRequest; ++fid)
-      request.add_fids(*fid);
-    co_await calls.WaitUntilAtMost(kMaxConcurrentCalls - 1);
-    calls.Spawn(AskLog(shard, std::move(request), answers, status));
+  while (!fids.empty() && status.ok()) {
+    for (auto fid = fids.begin(); fid != fids.end() && status.ok();) {
+      const ShardId shard = GetShard(*fid);
+      pb::FindPastNamesRequest request;
+      request.set_sequence(GetSequence(cursor, shard));
+      for (; fid != fids.end() && GetShard(*fid) == shard && request.fids_size() < kFidsPerRequest; ++fid) {
+        request.add_fids(*fid);
+        request.add_after_sequences(std::max(request.sequence(), answers[*fid].last_sequence));
+      }
+      co_await calls.WaitUntilAtMost(kMaxConcurrentCalls - 1);
+      calls.Spawn(AskLog(shard, std::move(request), answers, status));
+    }
+    co_await calls.WaitUntilAtMost(0);
+    std::erase_if(fids, [&answers](Fid fid) { return !answers[fid].has_more_records; });
   }
-  co_await calls.WaitUntilAtMost(0);
   co_return status;
 }
 
@@ -123,7 +150,7 @@ Task<> PastNames::AskLog(ShardId shard, pb::FindPastNamesRequest request, Answer
     status = Status(pb::STALE);
   } else {
     for (int index = 0; index < request.fids_size(); ++index)
-      answers[request.fids(index)] = std::move(*response->mutable_inodes(index));
+      answers[request.fids(index)].AddPage(std::move(*response->mutable_inodes(index)));
   }
 }
 

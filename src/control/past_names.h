@@ -27,13 +27,27 @@ class PastNames {
 
   void ApplyRecord(const pb::ChangeRecord& record);
 
+  // Forgets all names if there are too many.
+  void LimitSize();
+
  private:
-  using Answers = std::map<Fid, pb::FindPastNamesResponse::Inode>;
+  // What the log has shown about one inode so far.
+  struct Answer {
+    void AddPage(pb::FindPastNamesResponse::Inode page);
+
+    uint64_t last_sequence = 0;
+    bool has_more_records = false;
+    pb::ParentAndName name;
+    // Without `name`: any present name in these directories, except `later_names`.
+    std::vector<Fid> parents;
+    std::set<std::pair<Fid, std::string>> later_names;
+  };
+  using Answers = std::map<Fid, Answer>;
 
   // The first of `fid` and its ancestors whose name is not known, or 0.
   Fid FindUnknownAncestor(Fid fid) const;
   Task<Status> FetchLevel(std::set<Fid> fids, const pb::ChangeCursor& cursor);
-  Task<Status> AskLogs(const std::set<Fid>& fids, const pb::ChangeCursor& cursor, Answers& answers);
+  Task<Status> AskLogs(std::set<Fid> fids, const pb::ChangeCursor& cursor, Answers& answers);
   Task<> AskLog(ShardId shard, pb::FindPastNamesRequest request, Answers& answers, Status& status);
   // Adds the present names of `fids` in `directory` to `names`.
   Task<> SearchDirectory(Fid directory, std::vector<Fid> fids, std::multimap<Fid, pb::ParentAndName>& names,

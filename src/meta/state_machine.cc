@@ -37,10 +37,15 @@ bool HasLostLocks(const pb::MutateCommand& command) {
   return session_id != 0 && session_id != command.session_id();
 }
 
-// The change log has that as a write.
-bool IsOnlyTruncation(const pb::SetAttributes& request, const pb::MutateResponse& response) {
-  return response.previous_data_version() != response.attributes().data_version() && !request.has_mode() &&
-         !request.has_uid() && !request.has_gid();
+// A truncation or an allocation that keeps the data_version still changes the times. ShardState logs the others.
+void LogWriteOfSameVersion(ShardState& state, const pb::CommandResult& result) {
+  const pb::Attributes& file = result.mutate().attributes();
+  if (result.error() == pb::OK && result.mutate().previous_data_version() == file.data_version())
+    LogChange(state, pb::ChangeRecord::WRITE, file.fid());
+}
+
+bool IsOnlyTruncation(const pb::SetAttributes& request) {
+  return request.has_size() && !request.has_mode() && !request.has_uid() && !request.has_gid();
 }
 
 }  // namespace
@@ -184,6 +189,7 @@ void ShardStateMachine::ApplyNewMutation(pb::MutateCommand& command, pb::Command
     const pb::Allocate& request = mutation.allocate();
     ChangeContent(
         command, request.fid(), [&](pb::Inode& inode) { return Allocate(state_, caller, request, inode); }, result);
+    LogWriteOfSameVersion(state_, result);
   } else if (mutation.has_set_xattr()) {
     const pb::SetXattr& request = mutation.set_xattr();
     result.set_blocking_intent(intents_.FindOverlap(MakeInodeLease(request.fid(), kAllInodeBits)));
@@ -204,7 +210,8 @@ void ShardStateMachine::ApplyNewMutation(pb::MutateCommand& command, pb::Command
       return SetAttributes(state_, caller, request, inode, command.has_other_writer());
     };
     ChangeContent(command, request.fid(), set, result);
-    if (result.error() == pb::OK && !IsOnlyTruncation(request, result.mutate()))
+    if (request.has_size()) LogWriteOfSameVersion(state_, result);
+    if (result.error() == pb::OK && !IsOnlyTruncation(request))
       LogChange(state_, pb::ChangeRecord::SETATTR, request.fid());
   } else if (mutation.has_commit_write()) {
     ApplyCommitWrite(command, result);
@@ -231,8 +238,12 @@ void ShardStateMachine::ApplyNewMutation(pb::MutateCommand& command, pb::Command
     if (result.blocking_intent() == 0) hsm::ApplyRequest(state_, command, *result.mutable_mutate());
   } else {
     // The leader has described the steps of a transaction, while it had those of all shards.
-    if (IsChangeLogEnabled(state_) && !command.has_decision())
+    if (IsChangeLogEnabled(state_) && !command.has_decision()) {
       DescribeChanges(state_.change_author(), *command.mutable_steps());
+      // An equal request's transaction has made this change. See SharedTransactions::AdoptResult.
+      if (command.steps().empty() && command.check_results().has_attributes())
+        LogChange(state_, pb::ChangeRecord::SETATTR, command.check_results().attributes().fid());
+    }
     ApplyLocalSteps(caller, *command.mutable_steps(), *command.mutable_check_results(), result);
   }
 }

@@ -1,12 +1,16 @@
 """`firn changelog` (docs/change-log.md)."""
 
 import base64
+import contextlib
 import json
+import mmap
 import os
+import subprocess
 import time
 
 import pytest
 
+from support.manifest import format_manifest, run_import, write_volumes
 from support.recovery import accept_metadata_disks, run_operator_command, save_metadata_disks, swap_metadata_disks
 from support.users import OWNER
 from support.waiting import wait_until
@@ -25,11 +29,19 @@ def describe_records(records, directory):
     return [" ".join([row["type"], *(os.path.relpath(row[k], directory) for k in keys if row[k])]) for row in records]
 
 
+@contextlib.contextmanager
+def register_consumer(cluster):
+    run_changelog(cluster, "register", "consumer")
+    try:
+        yield
+    finally:
+        run_changelog(cluster, "deregister", "consumer")
+
+
 @pytest.fixture
 def consumer(shared_cluster, directory):
-    run_changelog(shared_cluster, "register", "consumer")
-    yield
-    run_changelog(shared_cluster, "deregister", "consumer")
+    with register_consumer(shared_cluster):
+        yield
 
 
 @pytest.mark.usefixtures("consumer")
@@ -62,6 +74,66 @@ def test_each_kind_of_change_has_the_path_of_its_time(shared_cluster, directorie
         "unlink done/link",
         "rmdir done",
     ]
+
+
+@pytest.mark.parametrize(
+    ("command", "expected_records"),
+    [
+        ("fallocate -l 20000 file", ["write file"]),
+        ("fallocate -l 100 file", ["write file"]),
+        ("fallocate --keep-size -l 20000 file", ["write file"]),
+        ("fallocate --punch-hole -l 4096 file", ["write file"]),
+        ("truncate -s 10000 file", ["write file"]),
+        (": >file", ["write file"]),
+        (": >new", ["create new"]),
+        ("mkfifo new", ["create new"]),
+        ("touch -a file", ["setattr file"]),
+        ("chown 5:5 file", ["setattr file"]),
+        ("setfacl -m u:5:r file", ["setattr file"]),
+        ("setfacl -d -m u:5:r .", ["setattr ."]),
+        ("chmod 700 .", ["setattr ."]),
+        ("firn hsm set --norelease file", ["setattr file"]),
+        ("firn hsm set --norelease .", ["setattr ."]),
+        ("firn rm file; firn undelete file", ["unlink file", "create file"]),
+        ("mkdir a b; mv -T a b", ["mkdir a", "mkdir b", "rename a b", "rmdir b"]),
+        ("exec 3>>file; rm file; echo >&3", ["unlink file", "write"]),
+        ("cat file; flock file true; ls -l; firn du .; firn hsm restore --pin 1h file; ! rmdir file", []),
+    ],
+)
+@pytest.mark.parametrize("is_split", [False, True])
+def test_command_has_one_record_for_each_change(shared_cluster, directory, is_split, command, expected_records):
+    if is_split:
+        shared_cluster.run_firn("directory", "split", directory)
+    (directory / "file").write_bytes(b"x" * 10000)
+    shared_cluster.run_firn("hsm", "archive", "--wait", directory / "file")
+    environment = os.environ | {"PATH": f"{shared_cluster.binary_directory}:{os.environ['PATH']}"}
+
+    with register_consumer(shared_cluster):
+        subprocess.run(["sh", "-ec", command], cwd=directory, env=environment, stdout=subprocess.DEVNULL, check=True)
+        records = read_records(shared_cluster)
+
+    assert sorted(describe_records(records, directory)) == sorted(expected_records)
+
+
+def store_through_mapping(path):
+    with path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
+        mapping[0] = 1
+        mapping.flush()
+
+
+def test_imported_file_has_records_of_its_restore_and_of_a_mapped_write(shared_cluster, directory):
+    path = directory / "file"
+    rows = write_volumes(shared_cluster, {f"{directory.name}/file": b"x" * 10000})
+
+    with register_consumer(shared_cluster):
+        run_import(shared_cluster, format_manifest(rows))
+        os.chown(path, OWNER.uid, OWNER.gid)
+        shared_cluster.run_firn("hsm", "restore", "--wait", path)
+        OWNER.call(store_through_mapping, path)
+        records = [row for row in read_records(shared_cluster) if row["path"] == str(path) and row["type"] != "archive"]
+
+    expected_records = [("create", 0), ("setattr", 0), ("restore", 0), ("write", OWNER.uid)]
+    assert [(row["type"], row["uid"]) for row in records] == expected_records
 
 
 def test_record_names_who_has_deleted_a_file(shared_cluster, directories):

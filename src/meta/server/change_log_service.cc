@@ -5,7 +5,6 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/change_log_methods.h"
-#include "common/change_cursor.h"
 #include "common/versions.h"
 #include "meta/batch_size.h"
 #include "meta/state/change_consumers.h"
@@ -17,6 +16,7 @@ namespace firn::meta {
 namespace {
 
 constexpr int kRecordsPerPage = 512;
+constexpr int kMaxSearchedRenameCount = 64;
 constexpr Duration kMaintenanceInterval = 1s;
 constexpr Duration kConfigureTimeout = kRequestTimeout / 2;
 // What the log may keep while the disk is nearly full.
@@ -97,42 +97,41 @@ Task<Result<pb::ReadChangesResponse>> ChangeLogService::ReadChanges(const CallCo
 Task<Result<pb::FindPastNamesResponse>> ChangeLogService::FindPastNames(const CallContext& /*context*/,
                                                                         const pb::FindPastNamesRequest& request) {
   FIRN_CO_RETURN_IF_ERROR(CheckBatchSize("fids", request.fids_size()));
+  if (request.after_sequences_size() != request.fids_size()) co_return pb::INVALID_ARGUMENT;
   FIRN_CO_RETURN_IF_ERROR(co_await WaitForReservedChanges());
   pb::FindPastNamesResponse response;
   response.set_has_gap(request.sequence() < GetLog().dropped_sequence());
-  for (const Fid fid : request.fids()) FindPastName(fid, request.sequence(), *response.add_inodes());
+  for (int index = 0; index < request.fids_size(); ++index) {
+    const Fid fid = request.fids(index);
+    pb::FindPastNamesResponse::Inode& answer = *response.add_inodes();
+    bool is_unchanged = request.after_sequences(index) == request.sequence();
+    ScanNameChanges(core_.GetState(), fid, request.after_sequences(index), [&](pb::ChangeRecord& record) {
+      const bool is_decisive = std::exchange(is_unchanged, false) && record.has_removed();
+      *answer.add_records() = std::move(record);
+      answer.set_has_more_records(is_decisive || answer.records_size() * request.fids_size() >= kRecordsPerPage);
+      return !answer.has_more_records();
+    });
+    if (!answer.has_more_records()) FindPresentName(fid, /*may_use_hint=*/is_unchanged, answer);
+  }
   co_return response;
 }
 
-void ChangeLogService::FindPastName(Fid fid, uint64_t sequence, pb::FindPastNamesResponse::Inode& answer) const {
+void ChangeLogService::FindPresentName(Fid fid, bool may_use_hint, pb::FindPastNamesResponse::Inode& answer) const {
   const ShardState& state = core_.GetState();
-  auto& later_names = *answer.mutable_later_names();
-  ScanNameChanges(state, fid, sequence, [&](pb::ChangeRecord& record) {
-    const auto removed = std::ranges::find_if(later_names, std::bind_front(IsSameName, std::cref(record.removed())));
-    if (removed != later_names.end()) {
-      later_names.erase(removed);
-    } else if (record.has_removed()) {
-      answer.set_allocated_name(record.release_removed());
-      return false;
-    }
-    if (record.has_added()) later_names.AddAllocated(record.release_added());
-    return true;
-  });
-  if (answer.has_name()) return later_names.Clear();
-
   const std::optional<pb::Inode> inode = state.GetInode(fid);
   if (!inode) {
     // A clock that is ahead can put a change in a directory after the removal of that directory.
+    int record_count = 0;
     return ScanNameChanges(state, fid, 0, [&](pb::ChangeRecord& record) {
       if (record.type() == pb::ChangeRecord::RMDIR) answer.set_allocated_name(record.release_removed());
-      return true;
+      return record.type() == pb::ChangeRecord::RENAME && ++record_count < kMaxSearchedRenameCount;
     });
   }
   if (inode->attributes().link_count() == 0) return;
   if (S_ISDIR(inode->attributes().mode())) return answer.add_parents(inode->attributes().parent());
   const pb::HsmFile& hint = inode->tiering().name_hint();
   const Fid partition = hint.parent() == 0 ? 0 : FindLocalOwner(state, hint.parent(), hint.name());
-  if (partition != 0 && later_names.empty() &&
+  if (partition != 0 && may_use_hint &&
       state.GetEntry(partition, hint.name()).value_or(pb::DirectoryEntry()).fid() == fid) {
     answer.mutable_name()->set_parent(GetDirectoryFid(partition));
     return answer.mutable_name()->set_name(hint.name());

@@ -22,7 +22,7 @@ class ChangeLogService {
   Task<Status> Execute(pb::ChangeLogCommand command);
   // Waits for the existing intents that have reserved a position. Returns the last position at the start.
   Task<Result<uint64_t>> WaitForReservedChanges();
-  void FindPastName(Fid fid, uint64_t sequence, pb::FindPastNamesResponse::Inode& answer) const;
+  void FindPresentName(Fid fid, bool may_use_hint, pb::FindPastNamesResponse::Inode& answer) const;
 
   Task<> RunMaintenance();
   Task<> Trim();

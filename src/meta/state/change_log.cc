@@ -160,6 +160,7 @@ void ScanNameChanges(const ShardState& state, Fid fid, uint64_t after_sequence,
              GetPrefixEnd(MakeKey(Table::kNameChange, fid)), [&](std::string_view key, std::string_view /*value*/) {
                auto record = state.GetRecord<pb::ChangeRecord>(MakeKey(Table::kChange, GetKeyInteger(key, 1)));
                FIRN_CHECK(record.has_value(), "a name change of inode {:#x} has no record", fid);
+               record->set_sequence(GetKeyInteger(key, 1));
                return visitor(*record);
              });
 }

@@ -246,6 +246,74 @@ TEST_F(ChangeLogTest, RenameWhoseIntentHasNotEndedPrecedesALaterWrite) {
   filter_ = nullptr;
 }
 
+TEST_F(ChangeLogTest, EqualChangesThatShareATransactionHaveARecordEach) {
+  constexpr size_t kCallCount = 20;
+  pb::SetAttributes change;
+  change.set_fid(CreateDirectory(first_, "split", 2));
+  change.set_mode(0700);
+  EXPECT_OK(Run(first_, first_->SplitDirectory(root_, change.fid())));
+  Register("consumer");
+  std::vector<Task<Result<pb::Attributes>>> calls;
+  calls.reserve(kCallCount);
+  while (calls.size() < kCallCount) calls.push_back(first_->SetAttributes(root_, change));
+
+  for (const Result<pb::Attributes>& result : Run(first_, WhenAll(std::move(calls)))) EXPECT_OK(result);
+
+  EXPECT_EQ(ReadDescriptions("consumer"), std::vector<std::string>(kCallCount, "SETATTR split"));
+}
+
+TEST_F(ChangeLogTest, NameBeforeManyLinksIsFoundInBoundedPages) {
+  const Fid file = CreateFile(first_, "file");
+  Register("consumer");
+  EXPECT_OK(Truncate(first_, file, 1));
+  for (int index = 0; index < 2000; ++index)
+    EXPECT_OK(Run(first_, first_->Link(root_, file, kRootFid, fmt::format("{:0200}", index))));
+  size_t max_response_size = 0;
+  filter_ = [&](const sim::Message& message) {
+    if (message.method == methods::kFindPastNames.id && message.body != nullptr)
+      max_response_size = std::max(max_response_size, message.body->ByteSizeLong());
+    return true;
+  };
+
+  EXPECT_EQ(ReadDescriptions("consumer").at(0), "WRITE file");
+  EXPECT_OK(Run(first_, first_->Unlink(root_, kRootFid, fmt::format("{:0200}", 0))));
+  EXPECT_OK(Run(first_, first_->Unlink(root_, kRootFid, "file")));
+  EXPECT_EQ(ReadDescriptions("consumer").at(0), "WRITE file");
+
+  filter_ = nullptr;
+  EXPECT_LT(max_response_size, 200 * kKiB);
+}
+
+TEST_F(ChangeLogTest, TemporaryLinksCostTheReaderNoRequests) {
+  const Fid file = CreateFile(first_, "file");
+  Register("consumer");
+  for (int index = 1; index <= 100; ++index) {
+    EXPECT_OK(Run(first_, first_->Link(root_, file, kRootFid, "lock")));
+    EXPECT_OK(Run(first_, first_->Unlink(root_, kRootFid, "lock")));
+    EXPECT_OK(Truncate(first_, file, index));
+  }
+
+  EXPECT_EQ(std::ranges::count(ReadDescriptions("consumer"), "WRITE file"), 100);
+  EXPECT_LE(second_.request_counts[methods::kFindPastNames.id], 4);
+}
+
+TEST_F(ChangeLogTest, DeregistrationSucceedsAfterALostReply) {
+  Register("consumer");
+  bool has_dropped_reply = false;
+  filter_ = [&](const sim::Message& message) {
+    if (message.method != methods::kChangeConsumers.id || message.response_status == nullptr) return true;
+    const bool is_removal = message.response_status->ok() && !message.request_payload.empty();
+    return !is_removal || std::exchange(has_dropped_reply, true);
+  };
+  pb::ChangeLogJob job;
+  job.set_remove("consumer");
+
+  EXPECT_THAT(Run(second_, RunJob(job)), ElementsAre());
+
+  filter_ = nullptr;
+  EXPECT_TRUE(has_dropped_reply);
+}
+
 TEST_F(ChangeLogTest, KeepsNothingWithoutAConsumer) {
   Run(first_, MakeRandomChanges(50));
   EXPECT_EQ(GetLogBytes(), 0);
