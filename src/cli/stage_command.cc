@@ -136,7 +136,12 @@ ExitStatus RunCreate(const StageArguments& arguments) {
   ControlJob* job = command.FindOnlyJob();
   if (job == nullptr) return ReportUsageError({pb::INVALID_ARGUMENT, "all paths must be inside one mount"});
   job->EndTargets();
-  return ReportStatus(PrefixError(arguments.name, WaitForStageJob(*job)));
+  const ExitStatus exit_status = ReportStatus(PrefixError(arguments.name, WaitForStageJob(*job)));
+  if (exit_status == ExitStatus::kRetryLater) {
+    PrintError(fmt::format("{}: The staging request may exist; if `firn stage status` shows it, use `firn stage wait`",
+                           EscapeName(arguments.name)));
+  }
+  return exit_status;
 }
 
 ExitStatus RunVerb(pb::StageJobOptions::Verb verb, const StageArguments& arguments) {

@@ -218,6 +218,20 @@ def test_interrupted_wait_shows_progress_and_ends_its_restores(shared_cluster, d
     assert not any("pins" in state for state in cluster.list_states(*paths))
 
 
+def test_wait_that_a_takeover_ends_can_be_continued(shared_cluster, directory):
+    cluster = shared_cluster
+    cluster.archive_and_release(*create_input(directory / "input", 2))
+    with pause_movers(cluster):
+        arguments = ("stage", "create", "continued", "-r", "--wait", directory)
+        command = spawn_firn(cluster, *arguments, stderr=subprocess.PIPE, text=True)
+        wait_until(lambda: "continued" in list_names(cluster), "the request")
+        cluster.reload_mount(cluster.mounts[0])
+        assert ("firn stage wait" in command.communicate(timeout=60)[1], command.returncode) == (True, os.EX_TEMPFAIL)
+    cluster.run_firn("stage", "wait", "continued", directory)
+    assert get_counts(cluster, "continued") == ("ready", 2, 2)
+    cluster.run_firn("stage", "release", "continued", directory)
+
+
 @small_tier
 def test_request_is_refused_whole_and_outlasts_a_full_tier(cluster):
     roots = [cluster.mounts[0] / name for name in ("a", "b")]
