@@ -52,3 +52,17 @@ After 200 us they pause for as long as they ran if the shard has changed in the 
 - The output is the limit, not the shards: `du` reads the same 10 million inodes in a quarter of the time. Each `ioctl` carries 16 KiB, and the mount's loop spends 0.5 us on each printed name. A pipe to the command would be the next step.
 - `EscapeName` took most of the command's time. A test for plain ASCII cut its user time for 2 million paths from 2.46 to 0.66 s.
 - Queries on a mount that also runs the main job, and on a store that is larger than the memory, were not timed.
+
+## What a second reading found
+
+Single runs on real processes, at a load average of 100 to 300.
+
+- **Any user could stop a shard with a pattern.** `fnmatch` reads to the pattern's end for each unclosed `[`, so `*[[[...` took 142 ms for a name of brackets, and a step has 128 names. Other calls on that shard timed out.
+  Many stars, the usual suspect, took 0.03 ms. An unclosed `[` is now refused, also by the shard. Escaping it instead would need a parser that agrees with glibc on every malformed class.
+  The slowest remaining pattern, with 110 classes, takes 3.4 ms for a name and delayed a `chmod` by 1.4 s, so a slice can now end after any name: 0.06 s.
+- **The checksum went to anyone who could list the directory.** It confirms a guess of the content, so it now needs read access.
+- **Each event has its directory's whole path,** and the space for output was checked once for 128 directories. 1,000 directories at depth 5,000 took the mount from 39 to 672 MiB. It is now checked for each: 45 MiB.
+- **A file under a bind mount was listed and summed,** because only directories were tested. A task now names its directory's mount points.
+
+`--unused-for` still lists a file that has been open for the whole period and was used only through a mapping or cached pages, since that leaves no atime. The shard knows the handles, but a mount reports a close late.
+So it would have to ask the holders, and either wait for a paused one or omit files by the load of the moment.

@@ -17,11 +17,10 @@
 #include "cluster/units.h"
 #include "common/escape.h"
 #include "common/file_totals.h"
+#include "common/name_pattern.h"
 
 namespace firn {
 namespace {
-
-constexpr size_t kMaxPatternLength = 1024;
 
 struct QueryArguments {
   std::vector<std::string> paths;
@@ -58,10 +57,7 @@ Result<int64_t> ParseAge(const std::string& text) {
 }
 
 Result<std::string> ParsePattern(const std::string& text) {
-  if (text.size() > kMaxPatternLength)
-    return Status(pb::INVALID_ARGUMENT, fmt::format("the pattern is longer than {} bytes", kMaxPatternLength));
-  if (text.empty() || text.find('/') != std::string::npos)
-    return Status(pb::INVALID_ARGUMENT, "the pattern must be that of one name, without a slash");
+  FIRN_RETURN_IF_ERROR(CheckNamePattern(text));
   return text;
 }
 

@@ -147,7 +147,8 @@ class QueryOperation : public FileOperation {
     pb::RunQueryRequest request;
     *request.mutable_caller() = context_.caller.GetCredentials();
     *request.mutable_query() = query_;
-    for (const PendingTask& pending : batch) *request.add_tasks() = pending.task;
+    for (const PendingTask& pending : batch)
+      AddMountPoints(*pending.directory->path, *request.add_tasks() = pending.task);
     Result<pb::RunQueryResponse> response =
         co_await context_.client.GetRouter().Call(shard, methods::kRunQuery, request, GetNow() + kJobOutageTimeout);
     for (int index = 0; index < request.tasks_size(); ++index) {
@@ -159,8 +160,19 @@ class QueryOperation : public FileOperation {
       } else {
         pb::QueryResult& result = *response->mutable_results(index);
         if (!result.unsettled_entries().empty()) co_await SettleEntries(pending, result);
+        co_await context_.output.WaitForSpace();  // Each event has the directory's path, which can be 2 MB long.
         HandleResult(shard, std::move(pending), result);
       }
+    }
+  }
+
+  void AddMountPoints(const TargetPath& directory, pb::QueryTask& task) const {
+    const auto paths = context_.mount_points.find(directory.target_index);
+    if (paths == context_.mount_points.end() || task.directory() == 0) return;
+    const std::string prefix = directory.IsTarget() ? "" : directory.GetRelativePath() + '/';
+    for (auto path = paths->second.lower_bound(prefix); path != paths->second.end() && path->starts_with(prefix);
+         ++path) {
+      if (path->find('/', prefix.size()) == std::string::npos) task.add_mount_points(path->substr(prefix.size()));
     }
   }
 
@@ -208,7 +220,9 @@ class QueryOperation : public FileOperation {
       context_.output.AddFileEvent(*directory.path, std::move(event));
     }
     AddRemoteEntries(pending, result);
-    for (pb::QueryEntry& entry : *result.mutable_subdirectories()) AddSubdirectory(pending, entry);
+    if (!result.subdirectories().empty() && context_.CheckDepth(*directory.path, pending.depth + 1)) {
+      for (pb::QueryEntry& entry : *result.mutable_subdirectories()) AddSubdirectory(pending, entry);
+    }
     for (const Fid partition : ListHiddenPartitions(pending.task.directory(), result.partitions())) {
       PendingTask partition_task{pending.directory, pending.depth};
       partition_task.task.set_directory(partition);
@@ -230,7 +244,7 @@ class QueryOperation : public FileOperation {
     const std::shared_ptr<const TargetPath>& parent_path = parent.directory->path;
     TargetPath path{parent_path->target_index, parent_path, std::move(*entry.mutable_name())};
     const int depth = parent.depth + 1;
-    if (context_.SkipIfMountPoint(path) || !context_.CheckDepth(path, depth)) return;
+    if (context_.SkipIfMountPoint(path)) return;
     PendingTask pending{MakeDirectory(*parent.directory, std::move(path), depth), depth};
     pending.task.set_directory(entry.fid());
     pending.task.set_expected_parent(GetDirectoryFid(parent.task.directory()));

@@ -9,7 +9,7 @@ import time
 import pytest
 
 from support.manifest import compute_checksum
-from support.users import OTHER_USER, OWNER
+from support.users import GROUP_MEMBER, OTHER_USER, OWNER
 
 DAY = 24 * 3600
 
@@ -161,6 +161,53 @@ def test_user_learns_nothing_below_a_private_directory(shared_cluster, directory
         assert (result.returncode, result.stderr) == (1, f"firn: {private}: Permission denied\n")
 
 
+def test_groups_and_acls_decide_what_a_user_sees(shared_cluster, directory, run_firn_as):
+    for name, acl in {"group": "g::rx,o::-", "allowed": f"u:{OTHER_USER.uid}:rx,g::-,o::-", "denied": "g::-"}.items():
+        (directory / name).mkdir()
+        (directory / name / "file").touch()
+        os.chown(directory / name, 0, OWNER.gid)
+        subprocess.run(["setfacl", "-m", acl, directory / name], check=True)
+
+    for user, names in [(GROUP_MEMBER, ["group"]), (OTHER_USER, ["allowed", "denied"])]:
+        paths = run_firn_as(user, "find", "--type", "f", directory).stdout.splitlines()
+        assert sorted(paths) == [str(directory / name / "file") for name in names]
+
+
+def test_checksum_needs_read_access(shared_cluster, directory, run_firn_as):
+    path = directory / "pin"
+    path.write_bytes(b"1234")
+    os.chown(path, OWNER.uid, OWNER.gid)
+    path.chmod(0o640)
+    shared_cluster.run_firn("hsm", "archive", "--wait", path)
+
+    results = [run_firn_as(user, "find", "--json", directory) for user in (GROUP_MEMBER, OTHER_USER)]
+
+    assert [json.loads(result.stdout)["checksum"] for result in results] == [f"{compute_checksum(b'1234'):016x}", None]
+
+
+def test_mount_points_are_skipped(shared_cluster, directory):
+    (directory / "inner/covered").mkdir(parents=True)
+    for name in ("masked", "inner/masked", "inner/covered/file", "inner/file"):
+        (directory / name).write_bytes(b"1")
+    script = 'for f in masked inner/masked; do mount --bind /dev/null $f; done; mount -t tmpfs x inner/covered; "$@"'
+    options = {"launcher": ["unshare", "--mount", "sh", "-ec", script, "sh"], "cwd": directory}
+
+    found = shared_cluster.run_firn("find", ".", **options)
+    summed = shared_cluster.run_firn("du", "--json", ".", **options)
+
+    assert sorted(found.stdout.splitlines()) == ["./inner", "./inner/file"]
+    assert json.loads(summed.stdout)["files"] == 1
+    assert found.stderr.count("is a mount point") == 3
+
+
+def test_brackets_in_a_pattern(shared_cluster, directory):
+    for name in "[]a1":
+        (directory / name).touch()
+
+    for pattern, names in {"\\[": "[", "[[]": "[", "[]]": "]", "[!]]": "1[a", "[[:digit:]\\]]": "1]", "]": "]"}.items():
+        assert find_names(shared_cluster, directory, "--name", pattern) == list(names)
+
+
 def test_names_stay_text(shared_cluster, directory):
     for name in (b"line\nbreak\x1b", b"\xff", "é".encode()):
         (directory / os.fsdecode(name)).touch()
@@ -180,6 +227,9 @@ def test_names_stay_text(shared_cluster, directory):
         "find --type x",
         "find --name a/b",
         "find --name a --name b",
+        "find --name *[[[",
+        "find --name [!]",
+        "find --name [[:alpha:]",
         "find --user nobody-has-this-name",
         "find --min-size=-1",
         "find --unused-for 90",

@@ -6,6 +6,7 @@
 
 #include "common/checksum.h"
 #include "common/file_totals.h"
+#include "common/name_pattern.h"
 #include "common/permissions.h"
 #include "meta/batch_size.h"
 #include "meta/coordinator/file_status.h"
@@ -41,7 +42,9 @@ void AddToTotals(const pb::Inode& inode, pb::QueryResult& result) {
   }
 }
 
-std::optional<uint64_t> GetContentChecksum(const pb::Inode& inode) {
+// It confirms a guess of the content, and gives away all of a short file.
+std::optional<uint64_t> GetContentChecksum(const pb::Credentials& caller, const pb::Inode& inode) {
+  if (!HasAccess(caller, inode.attributes(), kReadAccess)) return std::nullopt;
   const pb::ArchiveObject& object = inode.hsm().object();
   const bool is_current = inode.attributes().is_archived() && !inode.attributes().is_dirty();
   if (!is_current || object.has_sparse() || object.checksum() == kUnknownChecksum) return std::nullopt;
@@ -53,6 +56,8 @@ std::optional<uint64_t> GetContentChecksum(const pb::Inode& inode) {
 Task<Result<pb::RunQueryResponse>> QueryService::RunQuery(const CallContext& /*context*/,
                                                           pb::RunQueryRequest& request) {
   FIRN_CO_RETURN_IF_ERROR(CheckBatchSize("tasks", request.tasks_size()));
+  if (request.query().filter().has_name_pattern())
+    FIRN_CO_RETURN_IF_ERROR(CheckNamePattern(request.query().filter().name_pattern()));
   while (!core_.CanServeReads()) FIRN_CO_RETURN_IF_ERROR(co_await core_.WaitUntilReadsCanBeServed());
   EarlierIntents intents;
   for (const auto& [index, intent] : core_.GetIntents().GetIntents()) {
@@ -99,6 +104,12 @@ Task<Status> QueryService::RunStep(const pb::RunQueryRequest& request, const Ear
   const bool needs_inodes = query.output() != pb::TreeQuery::NAMES || HasInodeConditions(query.filter());
   Entries local_entries;
   for (pb::QueryEntry& entry : entries) {
+    // A long pattern can take several slices for one name.
+    if (query.filter().has_name_pattern() && GetNow() - start_time >= kSliceDuration) {
+      ChargeTime(start_time);
+      while (GetNow() < pause_end_) co_await SleepUntil(pause_end_);
+      start_time = GetNow();
+    }
     if (!MatchesEntry(query.filter(), entry.name(), entry.type())) continue;
     if (!query.filter().fids().empty()) {
       if (std::ranges::binary_search(query.filter().fids(), entry.fid()))
@@ -115,7 +126,7 @@ Task<Status> QueryService::RunStep(const pb::RunQueryRequest& request, const Ear
       local_entries.push_back(std::move(entry));
     }
   }
-  EvaluateInodes(query, std::move(local_entries), result);
+  EvaluateInodes(request, std::move(local_entries), result);
   ChargeTime(start_time);
   co_return Status();
 }
@@ -144,20 +155,24 @@ Status QueryService::CheckDirectory(const pb::Credentials& caller, const pb::Que
 QueryService::Entries QueryService::ListEntries(pb::QueryTask& task, pb::QueryResult& result) const {
   Entries entries;
   entries.reserve(kEntriesPerStep);
+  const auto is_mount_point = [&task](const pb::QueryEntry& entry) {
+    return std::binary_search(task.mount_points().begin(), task.mount_points().end(), entry.name());
+  };
   core_.GetState().ScanEntries(task.directory(), task.after_name(), [&](pb::DirectoryEntry& stored) {
     pb::QueryEntry& entry = entries.emplace_back();
     entry.set_allocated_name(stored.release_name());
     entry.set_fid(stored.fid());
     entry.set_type(stored.type());
-    if (S_ISDIR(entry.type())) *result.add_subdirectories() = entry;
+    if (S_ISDIR(entry.type()) || is_mount_point(entry)) *result.add_subdirectories() = entry;
     return entries.size() < kEntriesPerStep;
   });
   task.set_after_name(entries.size() == kEntriesPerStep ? entries.back().name() : std::string());
   result.set_entry_count(result.entry_count() + entries.size());
+  std::erase_if(entries, is_mount_point);
   return entries;
 }
 
-void QueryService::EvaluateInodes(const pb::TreeQuery& query, Entries entries, pb::QueryResult& result) {
+void QueryService::EvaluateInodes(const pb::RunQueryRequest& request, Entries entries, pb::QueryResult& result) {
   const ShardState& state = core_.GetState();
   std::ranges::sort(entries, {}, &pb::QueryEntry::fid);
   const auto is_gap = [](const pb::QueryEntry& left, const pb::QueryEntry& right) {
@@ -168,7 +183,7 @@ void QueryService::EvaluateInodes(const pb::TreeQuery& query, Entries entries, p
     const auto evaluate = [&](std::string_view key, std::string_view value) {
       const Fid fid = GetKeyInteger(key, 0);
       while (entry->fid() < fid) ++entry;
-      if (entry->fid() == fid) EvaluateInode(query, std::move(*entry++), state.DecodeStoredInode(fid, value), result);
+      if (entry->fid() == fid) EvaluateInode(request, std::move(*entry++), state.DecodeStoredInode(fid, value), result);
       return entry <= last;
     };
     const std::string first_key = MakeKey(Table::kInode, entry->fid());
@@ -181,8 +196,9 @@ void QueryService::EvaluateInodes(const pb::TreeQuery& query, Entries entries, p
   }
 }
 
-void QueryService::EvaluateInode(const pb::TreeQuery& query, pb::QueryEntry entry, pb::Inode inode,
+void QueryService::EvaluateInode(const pb::RunQueryRequest& request, pb::QueryEntry entry, pb::Inode inode,
                                  pb::QueryResult& result) {
+  const pb::TreeQuery& query = request.query();
   if (inode.attributes().link_count() == 0) return;
   if (entry.has_attributes()) {
     inode.set_allocated_attributes(entry.release_attributes());
@@ -199,7 +215,8 @@ void QueryService::EvaluateInode(const pb::TreeQuery& query, pb::QueryEntry entr
   if (query.output() != pb::TreeQuery::DETAILS) return;
   *match.mutable_hsm_status() = hsm::DescribeInode(core_.GetState(), coordinator_.GetActionIndex(), inode);
   match.mutable_hsm_status()->clear_name_hint();  // It can be a link in a directory that the caller may not list.
-  if (const std::optional<uint64_t> checksum = GetContentChecksum(inode)) match.set_checksum(*checksum);
+  if (const std::optional<uint64_t> checksum = GetContentChecksum(request.caller(), inode))
+    match.set_checksum(*checksum);
   match.set_allocated_attributes(inode.release_attributes());
   match.mutable_attributes()->clear_access_acl();
   match.mutable_attributes()->clear_default_acl();

@@ -26,8 +26,9 @@ class QueryService {
   Task<Status> WaitForIntents(const EarlierIntents& intents, Fid fid);
   Status CheckDirectory(const pb::Credentials& caller, const pb::QueryTask& task, pb::QueryResult& result) const;
   Entries ListEntries(pb::QueryTask& task, pb::QueryResult& result) const;
-  void EvaluateInodes(const pb::TreeQuery& query, Entries entries, pb::QueryResult& result);
-  void EvaluateInode(const pb::TreeQuery& query, pb::QueryEntry entry, pb::Inode inode, pb::QueryResult& result);
+  void EvaluateInodes(const pb::RunQueryRequest& request, Entries entries, pb::QueryResult& result);
+  void EvaluateInode(const pb::RunQueryRequest& request, pb::QueryEntry entry, pb::Inode inode,
+                     pb::QueryResult& result);
   bool IsUnsettled(const pb::Attributes& attributes);
 
   // Starts a pause if the queries of all callers have used up the slice.

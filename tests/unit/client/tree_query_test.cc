@@ -32,19 +32,44 @@ class TreeQueryTest : public ClientTest {
   TreeQueryTest() : ClientTest(MakeConfig(kShardCount, kSplitDirectoriesLevel)) {}
 
   // Queries the root through the second client.
-  Task<QueryOutput> RunQuery(pb::TreeQuery query) {
+  std::unique_ptr<FileJob> StartQuery(pb::TreeQuery query, JobOutput& output, TaskScope& cleanup_tasks) {
     pb::FileJobOptions options;
     *options.mutable_query() = std::move(query);
     options.set_is_recursive(true);
     options.set_includes_directories(true);
-    JobOutput job_output;
-    TaskScope cleanup_tasks;
-    FileJob job({*second_.client, root_, options, job_output, cleanup_tasks});
+    auto job = std::make_unique<FileJob>(JobContext{*second_.client, root_, options, output, cleanup_tasks});
     pb::TargetBatch batch;
     batch.add_targets();
-    job.AddTargets(kRootFid, batch);
+    job->AddTargets(kRootFid, batch);
+    return job;
+  }
+
+  // Starts a query whose output nobody reads, and cancels it after `duration`. Returns the size of that output.
+  Task<size_t> AbandonQuery(pb::TreeQuery query, Duration duration) {
+    JobOutput output;
+    TaskScope cleanup_tasks;
+    const std::unique_ptr<FileJob> job = StartQuery(std::move(query), output, cleanup_tasks);
+    co_await Sleep(duration);
+    EXPECT_FALSE(job->IsIdle());
+    co_return output.GetSize();
+  }
+
+  // Returns the deepest directory.
+  Fid CreateChain(int depth) {
+    Fid directory = kRootFid;
+    for (int index = 0; index < depth; ++index) {
+      const ShardId shard = kFirstShard + index % kShardCount;
+      directory = Run(first_, first_->CreateDirectory(root_, directory, std::string(255, 'd'), 0755, shard))->fid();
+    }
+    return directory;
+  }
+
+  Task<QueryOutput> RunQuery(pb::TreeQuery query) {
+    JobOutput job_output;
+    TaskScope cleanup_tasks;
+    const std::unique_ptr<FileJob> job = StartQuery(std::move(query), job_output, cleanup_tasks);
     std::string bytes;
-    while (!job.IsIdle() || job_output.GetSize() != 0) {
+    while (!job->IsIdle() || job_output.GetSize() != 0) {
       co_await Sleep(1ms);
       bytes += job_output.TakeBytes(kControlPayloadSize);
     }
@@ -165,6 +190,43 @@ TEST_F(TreeQueryTest, IncludesBufferedWritesOfEitherClient) {
   }
 
   EXPECT_THAT(Run(second_, RunQuery(MakeSizeQuery(7))).paths, ElementsAre("/a", "/b"));
+}
+
+TEST_F(TreeQueryTest, CancelledQueryLeavesNoWork) {
+  CreateChain(/*depth=*/20);
+  world_.GetFabric().SetDelayFunction(
+      [](const sim::Message& message) { return message.method == methods::kRunQuery.id ? Duration(10ms) : 0ms; });
+  Run(second_, AbandonQuery({}, 100ms));
+  const int request_count = second_.request_counts[methods::kRunQuery.id];
+  int later_message_count = 0;
+  filter_ = [&](const sim::Message& message) {
+    later_message_count += message.method == methods::kRunQuery.id;
+    return true;
+  };
+
+  world_.RunFor(30s);
+
+  filter_ = nullptr;
+  EXPECT_GT(request_count, 1);
+  EXPECT_LE(later_message_count, 2);  // The request in flight, and its response.
+}
+
+TEST_F(TreeQueryTest, UnreadOutputIsBoundedInADeepTree) {
+  const Fid deepest = CreateChain(/*depth=*/100);
+  for (int index = 0; index < 100; ++index)
+    CreateFile(first_, "file", {},
+               Run(first_, first_->CreateDirectory(root_, deepest, std::to_string(index), 0755, 2))->fid());
+  pb::TreeQuery query;
+  query.mutable_filter()->set_type(S_IFREG);
+
+  EXPECT_THAT(Run(second_, AbandonQuery(query, 10s)), testing::AllOf(testing::Gt(0), testing::Lt(512 * kKiB)));
+}
+
+TEST_F(TreeQueryTest, ShardRefusesAPatternWithAnUnclosedBracket) {
+  pb::TreeQuery query;
+  query.mutable_filter()->set_name_pattern("*[[[");
+
+  EXPECT_THAT(Run(second_, RunQuery(query)).errors, ElementsAre(pb::INVALID_ARGUMENT));
 }
 
 TEST_F(TreeQueryTest, ReportsNoTotalsWhileAShardDoesNotAnswer) {
