@@ -52,3 +52,41 @@ successor finds it in `/proc/net/unix`. Both sides check the peer.
 A process that `dpkg` starts would stay in the administrator's control group, without the mount's options and log. So
 `--reload` has the mount start its successor. The first version took the end of the connection and a new listener for
 success, and reported a failure when the exiting process still had its listener. The mount now sends the outcome.
+
+## What the tests found
+
+- **A busy mount never paused.** With the main job at 300 calls a second all passed. At 2,000 on an overloaded machine, five of six
+  takeovers failed after 20 s of pauses, and the pauses themselves lengthened the lock queues. Slow requests make the mount probe
+  those queues, and a probe always waited behind a held request. Probes change nothing, so they now stay in the kernel, and the
+  old process finishes its exit once its successor has served the queue. Then 20 of 20 succeeded at the first pause.
+- **A working directory did not follow a move** while takeovers came every 0.35 s, in a run of 280 existing tests beside 2,100
+  takeovers. No process lived until its first periodic check. A successor now checks at once.
+- **Ctrl-C** on a waiting successor let it take the mount over, and then unmount it. It now gives up before the point of no return.
+- The links in `/proc/PID/ns` cannot be read by a mount without `CAP_SYS_PTRACE` if its peer has that capability. The
+  namespaces are compared by files that all may read.
+
+## Measurements
+
+All on a machine with 32 cores and Linux 7.3 that other work had overloaded, so the times are upper bounds.
+
+| Case | Load average | Slowest call |
+| --- | --- | --- |
+| An idle mount, with a loop of opens | 170 | 2 to 4 ms, as without a takeover |
+| Main job on 2 mounts at 1,000 calls a second, 34 takeovers in 40 s | 250 | 416 ms and a p99 of 88 ms, without an error. A concurrent run without takeovers: 177 and 39 ms |
+| The same at 2,000 a second, 17 takeovers | 430 | 11.8 s, without an error. Without takeovers: 5.4 s and 218 `EAGAIN`, so that machine could not carry the rate |
+| Four writers of 1 MiB blocks at full speed | 75 | 349 ms; before the takeover 46 ms |
+| A million directories, 154 MB of state | 350 | 1.8, 1.9 and 2.1 s |
+
+Directories are the costly nodes: each has a name, an index entry and its last status. The reader waits for memory. Its CPU time
+for the node table of a million, by itself:
+
+| Reader | Seconds |
+| --- | --- |
+| All records, and then the index | 1.8 |
+| Each record indexed as it is read | 1.3 |
+| And the slots of 16 records prefetched (chosen) | 1.05 |
+| And `node_hash_map`, which adds an indirection to each request | 0.8, while the writer's time rises from 0.2 to 0.5 |
+| Huge pages for the heap, without the prefetch | 2.7 instead of 1.2 |
+
+Not tried: sending the tables before the pause, and only the changed records during it. That would take the table's size out
+of the pause, at the cost of a mark in each function that changes a record.
