@@ -48,7 +48,8 @@ After `rmdir c/x`, `mv a/x b/x` from a new process got `ESTALE` for its lookup, 
 - A changed name counts only if a probe does not get its directory's lock within 100 ms. A rename holds that lock from before its first lookup.
 - A name with a mount at or below it always gets its true result. That also covers a concurrent revocation.
 
-Left: if another mount has changed a cached name in one of the rename's own two directories, an open target of a refused rename can show as deleted in `/proc/PID/fd`.
+Left: if another mount has changed such a name in one of the rename's own two directories, or anywhere within 100 ms, an open target of a refused rename can show as deleted in `/proc/PID/fd`.
+A probe in the second case would hold the rename lock for 100 ms in every true race.
 
 ## The second lookup of a refused target
 

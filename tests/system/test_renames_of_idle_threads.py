@@ -12,7 +12,7 @@ import pytest
 
 from support.cluster import Cluster
 from support.errors import get_errno
-from support.marks import requires_root
+from support.marks import expect_failure, requires_root
 from support.rename import rename_noreplace
 from support.waiting import start_call
 
@@ -86,3 +86,16 @@ def test_refused_rename_keeps_the_name_of_its_open_target(
         cache_names(source, target.parent)
         assert rename_on_new_thread(source, target) == errno.EEXIST
         assert os.readlink(f"/proc/self/fd/{file.fileno()}") == str(target)
+
+
+@expect_failure("the mount knows only the last component of the source", strict=False, raises=AssertionError)
+def test_refused_rename_beside_a_revocation_keeps_the_name_of_its_open_target(cluster: Cluster) -> None:
+    root, other_root = cluster.mounts
+    for name in ("a/x", "c/x"):
+        (other_root / name).mkdir(parents=True)
+    with (root / "a/y").open("w") as file:
+        time.sleep(DENTRY_TIMEOUT_SECONDS)
+        cache_names(root / "a/x", root / "c/x")
+        (other_root / "c/x").rmdir()
+        rename_on_new_thread(root / "a/x", root / "a/y")
+        assert os.readlink(f"/proc/self/fd/{file.fileno()}") == str(root / "a/y")
