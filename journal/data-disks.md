@@ -75,6 +75,24 @@ capacity under its old share would halve the tier for a second, and release file
   starts a probe that is read back, which tells such a disk from one with a bad sector.
 - The system test first waited 90 s for a hang that never came. After a few large chunks, a disk gets no small ones until the others have caught up.
 
+## What a second reading found
+
+Each has a test that failed before its fix.
+
+| Fault | Cause | Fix |
+| --- | --- | --- |
+| A disk that failed, returned and failed again during a drain was not repaired until the next inventory, and the node reported nothing to repair. | The loop that forgets a recovered disk also ran the passes, which take hours. | A task of its own watches the disks. |
+| Readable chunks on a disk that refuses writes were denied to a restore of the metadata, and stayed there if no other node supplied them. | "Not intact" meant both "needs a repair" and "absent". | Their presence is unknown, and a repair falls back to the node's own copy. The network stays first, because a failing disk is slow. |
+| After a crash during the rebuild of a lost index, or if only the data directory had chunks, a bare mount point was formatted. | The loss was inferred after the replay, from this start's disks alone. | The missing disks are recorded before the first replayed chunk. `remove` needs `--force` for them. |
+| Directories on one file system multiplied the capacity, the node's weight and `df`. | Each added its `statvfs`. | A device and quota project count once. The project's id is untested. Datasets of one ZFS pool have different devices, and still add up. |
+| Eight paths of one directory became six disks, of which a rebuild would have found one. | All were listed as empty before the first was formatted. | A format claims the directory's inode, and lists it again. |
+| Each restart gave a dead disk its weight back for `replacement_delay`, so chunks moved to the node and away again. | The outage's start is not stored. | The stored weight of an overdue disk is 0. |
+| After a power loss in a new node's first second, the chunks that it had fetched missed their removals, and stayed in quarantine. 1 of 120 seeds of `ChunkFaultTest` showed it. | The position in the event log was synced a second after the first repairs. | It is synced before them. |
+| `drain --wait` never ended on a lost chunk, and `add` and `remove` dropped the comments inside `disks`. | | An error that names `firn fsck`; an edit of the one element. |
+
+Two limits are inherent. A node whose index is lost while no disk is mounted cannot be told from a replaced server, which must start without an operator. And a small
+second or third failure domain must take a replica of every chunk: the alternative is to keep all replicas in fewer domains, without telling the operator.
+
 ## With real processes
 
 One run with three nodes of 60 directories each:

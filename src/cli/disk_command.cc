@@ -9,6 +9,7 @@
 #include "cli/config_options.h"
 #include "cluster/disk_paths.h"
 #include "cluster/units.h"
+#include "data/data_methods.h"
 #include "data/disk_methods.h"
 #include "io/task_scope.h"
 
@@ -20,7 +21,7 @@ using Request = pb::ChangeDiskRequest;
 constexpr Duration kListTimeout = 3s;
 constexpr Duration kPollInterval = 500ms;
 // A drain lowers the node's share, which frees space once the placement has followed.
-constexpr int kMaxFullPollCount = 20;
+constexpr int kMaxStalledPollCount = 20;
 
 struct DiskArguments {
   ClusterFiles files;
@@ -95,7 +96,7 @@ const pb::DiskStatus* FindDisk(const pb::DiskList& list, const std::string& path
 
 // Outlasts a restart of the node.
 Result<pb::DiskList> WaitForDrain(ClusterOperator& cluster, NodeId node, const std::string& path) {
-  for (int full_count = 0;; std::this_thread::sleep_for(kPollInterval)) {
+  for (int full_count = 0, loss_count = 0;; std::this_thread::sleep_for(kPollInterval)) {
     Result<pb::DiskList> list =
         cluster.Run(CallNode(cluster.GetNetwork(), {node}, methods::kListDisks, {}, kListTimeout));
     if (!list.ok()) continue;
@@ -106,10 +107,20 @@ Result<pb::DiskList> WaitForDrain(ClusterOperator& cluster, NodeId node, const s
     const bool is_full = std::ranges::none_of(list->disks(), has_space) && cluster.FetchLatestMap().ok() &&
                          cluster.GetMap()->chunk_placements_size() == 1;
     full_count = is_full ? full_count + 1 : 0;
-    if (full_count == kMaxFullPollCount) {
+    if (full_count == kMaxStalledPollCount) {
       return Status(pb::NO_SPACE, fmt::format("{} still has {} chunks, and no other disk of the node has space; the "
                                               "drain goes on once one has",
                                               path, disk->chunk_count()));
+    }
+    const Result<pb::DataNodeStatus> status =
+        cluster.Run(CallNode(cluster.GetNetwork(), {node}, methods::kGetDataNodeStatus, {}, kListTimeout));
+    const bool is_rest_lost = status.ok() && disk->chunk_count() > 0 && disk->chunk_count() <= status->lost_chunks();
+    loss_count = is_rest_lost ? loss_count + 1 : 0;
+    if (loss_count == kMaxStalledPollCount) {
+      return Status(pb::CORRUPTED,
+                    fmt::format("{} still has {} chunks, and no node has an intact copy of {}; the drain "
+                                "goes on once the files that `firn fsck` names are deleted",
+                                path, disk->chunk_count(), status->lost_chunks()));
     }
   }
 }

@@ -369,6 +369,32 @@ size_t FindOffset(std::string_view text, toml::source_position position) {
   return offset;
 }
 
+// The offset of the first character from `offset` on that is neither whitespace nor in a comment.
+size_t FindNextToken(std::string_view text, size_t offset) {
+  while (text[offset = text.find_first_not_of(" \t\r\n", offset)] == '#') offset = text.find('\n', offset);
+  return offset;
+}
+
+// Both edit `array`, which was parsed from `text`, and keep the comments on its other elements.
+std::string AppendElement(std::string text, const toml::array& array, const std::string& value) {
+  const size_t last_end = FindOffset(text, array.back().source().end);
+  const size_t bracket = FindOffset(text, array.source().end) - 1;
+  const size_t line_start = text.find_last_not_of(" \t", bracket - 1) + 1;
+  const bool has_comma = text[FindNextToken(text, last_end)] == ',';
+  text.insert(line_start, text[line_start - 1] == '\n' ? fmt::format("  {},\n", value) : " " + value);
+  return has_comma ? text : text.insert(last_end, ",");
+}
+
+std::string EraseElement(std::string text, const toml::array& array, size_t index) {
+  const size_t begin = FindOffset(text, array[index].source().begin);
+  const size_t end = FindOffset(text, array[index].source().end);
+  if (const size_t next = FindNextToken(text, end); text[next] == ',') text.erase(next, 1);
+  text.erase(begin, end - begin);
+  const size_t line_start = text.rfind('\n', begin - 1) + 1;
+  const size_t line_end = text.find('\n', begin);
+  return FindNextToken(text, line_start) > line_end ? text.erase(line_start, line_end + 1 - line_start) : text;
+}
+
 Status ValidateNodes(const std::vector<NodeConfig>& nodes) {
   std::set<NodeId> ids;
   std::set<std::string> names;
@@ -527,14 +553,19 @@ Result<std::string> SetDiskListed(std::string text, NodeId id, std::string_view 
   if (node == nullptr) return MakeError(fmt::format("the configuration does not list node {}", id));
   std::vector<std::string> paths = ListDiskPaths(*node);
   const std::string normal_path = NormalizeDiskPath(path);
-  if ((std::erase(paths, normal_path) > 0) == is_listed) return text;
-  if (is_listed) paths.push_back(normal_path);
+  const auto index = static_cast<size_t>(std::ranges::find(paths, normal_path) - paths.begin());
+  if ((index < paths.size()) == is_listed) return text;
+  if (!is_listed && paths.size() == 1) {
+    return MakeError(fmt::format("the configuration lists no other disk of {} than {}; list its disks there",
+                                 node->name, normal_path));
+  }
   const toml::table table = toml::parse(text);
   const toml::table& entry = *table[kNodesKey][node - config->nodes.data()].as_table();
-  if (const toml::node* disks = entry.get(kDisksKey)) {
-    const size_t offset = FindOffset(text, disks->source().begin);
-    return text.replace(offset, FindOffset(text, disks->source().end) - offset, FormatValue(paths));
+  if (const toml::array* disks = entry[kDisksKey].as_array()) {
+    return is_listed ? AppendElement(std::move(text), *disks, FormatValue(normal_path))
+                     : EraseElement(std::move(text), *disks, index);
   }
+  paths.push_back(normal_path);
   return text.insert(FindOffset(text, {entry.source().begin.line + 1, 1}), FormatLine(kDisksKey, paths));
 }
 

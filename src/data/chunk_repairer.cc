@@ -68,6 +68,10 @@ Task<> ChunkRepairer::RepairChunk(ChunkId id) {
   co_await pacer_.Reserve(kMaxChunkSize);
   Result<std::string> data = co_await FetchChunk(id);
   pacer_.Refund(kMaxChunkSize - (data.ok() ? std::min<uint64_t>(data->size(), kMaxChunkSize) : 0));
+  // A disk that refuses writes may have the only copy, and one that an I/O error marked as bad may be readable again.
+  if (!data.ok() && store_.HasChunk(id)) {
+    if (Result<std::string> own_copy = co_await store_.Read(id, 0, 0); own_copy.ok()) data = std::move(own_copy);
+  }
   Status status = data.status();
   const bool is_lost = status.detail() == kAllReplicasAnswered;
   const bool was_fetched = data.ok();
@@ -135,9 +139,6 @@ Task<Status> ChunkRepairer::ReportLostChunks(ShardId shard, const std::vector<Ch
   pb::ReportLostChunksRequest report;
   for (size_t index = 0; index < ids.size(); ++index) {
     if (GetVerdict(*verdicts, index) != pb::VERDICT_LIVE || store_.HasIntactChunk(ids[index])) continue;
-    // A copy that an I/O error marked as bad may be readable again.
-    if ((co_await store_.Read(ids[index], 0, 0)).ok()) continue;
-    Cancel(ids[index]);                                   // That read has scheduled it again.
     if (!store_.CheckPresenceIsKnown(ids[index]).ok()) {  // This node may still have a copy.
       Schedule(ids[index], kRepairRetryDelay);
       continue;

@@ -21,9 +21,7 @@ Task<Result<std::unique_ptr<ChunkStore>>> ChunkStore::Open(const Environment& en
   Result<std::unique_ptr<ChunkIndex>> index = co_await ChunkIndex::Open(*environment.disk);
   FIRN_CO_RETURN_IF_ERROR(index);
   auto store = std::make_unique<ChunkStore>(environment, *std::move(index));
-  FIRN_CO_RETURN_IF_ERROR(co_await store->GetDataDirectory().GetSegments().Open());
-  FIRN_CO_RETURN_IF_ERROR(co_await store->GetDataDirectory().MeasureSpace());
-  co_await store->attacher_.Start();
+  FIRN_CO_RETURN_IF_ERROR(co_await store->attacher_.Start());
   co_return store;
 }
 
@@ -58,7 +56,10 @@ void ChunkStore::Remove(const std::vector<ChunkId>& ids) { removed_chunk_count_ 
 Status ChunkStore::CheckPresenceIsKnown(const ChunkId& id) const {
   if (const std::optional<pb::ChunkRecord> record = index_->FindChunk(id)) {
     const DataDisk& disk = disks_.GetDisk(record->segment());
-    return disk.GetSegments().IsOpen() || disk.IsRemoved() ? Status() : MakeAbsenceError(disk, id);
+    if (!disk.GetSegments().IsOpen()) return disk.IsRemoved() ? Status() : MakeAbsenceError(disk, id);
+    if (record->is_bad() || !disks_.HasFailed(disk)) return {};
+    return {pb::IO_ERROR, fmt::format("chunk {} is on the disk {}, which refuses writes", FormatChunkId(id),
+                                      disk.GetRecord().path())};
   }
   const Status status = disks_.CheckIndexIsComplete();
   if (status.ok()) return {};

@@ -33,8 +33,8 @@ class ChunkStore {
 
   bool HasChunk(const ChunkId& id) const { return index_->FindChunk(id).has_value(); }
   bool HasBadChunk(const ChunkId& id) const;
-  // Fails if `id` is on an absent disk, or may be in a segment that is not replayed. Repairs, drains and restores give
-  // up a chunk that all nodes deny.
+  // Fails if `id` is on a disk that has failed and may still have it, or may be in a segment that is not replayed.
+  // Repairs, drains and restores give up a chunk that all nodes deny.
   Status CheckPresenceIsKnown(const ChunkId& id) const;
 
   // Present and not known to be bad, on a disk that has not failed.

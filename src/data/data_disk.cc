@@ -23,9 +23,7 @@ Task<Status> DataDisk::MeasureSpace() {
   total_bytes_ = space->total_bytes;
   available_bytes_ = space->available_bytes;
   usable_bytes_ = GetRecord().bytes_used() + available_bytes_;
-  // A disk that is missing at the next start keeps its weight for a while.
-  if (number_ != kDataDirectoryDisk && total_bytes_ != GetRecord().total_bytes())
-    index_.EditDisk(number_, [this](pb::DiskRecord& record) { record.set_total_bytes(total_bytes_); });
+  pool_id_ = space->pool_id;
   co_return Status();
 }
 

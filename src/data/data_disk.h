@@ -28,6 +28,7 @@ class DataDisk {
   // These are as of the last measurement.
   uint64_t GetTotalBytes() const { return total_bytes_; }
   uint64_t GetAvailableBytes() const { return available_bytes_; }
+  uint64_t GetPoolId() const { return pool_id_; }  // See DiskSpace.
   // The bytes of chunks with which it is full. Other data on the file system lowers that.
   double GetUsableBytes() const { return static_cast<double>(usable_bytes_); }
   // The fraction of those that its chunks would take with `added_bytes` more.
@@ -48,6 +49,7 @@ class DataDisk {
   uint64_t total_bytes_ = GetRecord().total_bytes();
   uint64_t available_bytes_ = 0;
   uint64_t usable_bytes_ = 0;
+  uint64_t pool_id_ = 0;
 };
 
 }  // namespace firn

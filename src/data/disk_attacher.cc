@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
 
@@ -26,6 +27,11 @@ Task<Result<std::vector<std::string>>> ListNames(Disk& disk) {
   co_return names;
 }
 
+// Whether `disk` has been missing since the loss of the index, or is being replayed.
+bool IsUnindexed(DataDisk& disk) {
+  return !disk.GetSegments().IsOpen() && (disk.GetRecord().id() == kUnknownId || disk.GetGuard().IsConnected());
+}
+
 std::string DescribeContent(const std::vector<std::string>& names) {
   if (names.empty()) return "the directory is empty";
   const auto name = std::ranges::find_if(names, IsDiskDirectory);
@@ -41,29 +47,53 @@ DiskAttacher::DiskAttacher(const Environment& environment, ChunkIndex& index, Di
       disks_(disks),
       name_prefix_(fmt::format("{}{}.{}.", kDirectoryPrefix, environment.config.cluster_id, environment.node)) {}
 
-Task<> DiskAttacher::Start() {
+Task<Status> DiskAttacher::Start() {
+  DataDisk& data_directory = disks_.GetDisks().at(kDataDirectoryDisk);
+  if (data_directory.GetRecord().next_segment() == 1 && disks_.AllowsDisks())
+    FIRN_CO_RETURN_IF_ERROR(co_await DetectLostIndex(*environment_.disk, "segments"));
+  FIRN_CO_RETURN_IF_ERROR(co_await data_directory.GetSegments().Open());
+  FIRN_CO_RETURN_IF_ERROR(co_await data_directory.MeasureSpace());
+
   std::map<std::string, bool> paths;  // Whether the index has never seen each.
   for (const std::string& path : ListConfiguredDisks(environment_)) paths[path] = true;
   for (const pb::DiskRecord& record : index_.GetDisks() | std::views::values) {
     if (record.state() != pb::DiskRecord::REMOVED || paths.contains(record.path())) paths[record.path()] = false;
   }
   paths.erase(std::string(kDataDirectoryPath));
-  const DiskNumber last_known_number = index_.GetDisks().rbegin()->first;
   for (const auto& [path, is_new] : paths) StartSlot(path, is_new);
   co_await WaitForAttempts();
 
-  // If a disk that the index did not know has chunks, an empty path may be the mount point of another such disk.
-  const bool has_lost_index = std::ranges::any_of(index_.GetDisks(), [last_known_number](const auto& entry) {
-    return entry.first > last_known_number && entry.second.chunk_count() > 0;
-  });
   may_format_ = true;
   for (const auto& [path, is_new] : paths) {
     if (!is_new || disks_.FindDisk(path) != nullptr) continue;
-    if (has_lost_index) disks_.AddDisk(kUnknownId, path);
     if (slots_.contains(path) && slots_.at(path).has_finished_attempt) StartSlot(path, is_new);
   }
   co_await WaitForAttempts();
   has_started_ = true;
+  co_return Status();
+}
+
+// An empty path may be the mount point of another such disk. The records precede all that the replay adds to the index,
+// because a start after a crash could no longer tell that it was lost.
+Task<Status> DiskAttacher::DetectLostIndex(Disk& disk, std::string directory) {
+  const std::vector<std::string> paths = ListConfiguredDisks(environment_);
+  if (std::ranges::all_of(paths, [this](const std::string& path) { return HasRecord(path); })) co_return Status();
+  const Result<std::vector<std::string>> names = co_await disk.ListDirectory(std::move(directory));
+  if (may_format_ || names.code() == pb::NOT_FOUND || (names.ok() && names->empty())) co_return Status();
+  for (const std::string& path : paths) {
+    if (HasRecord(path)) continue;
+    FIRN_CO_RETURN_IF_ERROR(StoreLevel());
+    disks_.AddDisk(kUnknownId, path);
+  }
+  co_return Status();
+}
+
+bool DiskAttacher::HasRecord(uint64_t id) const {
+  return std::ranges::count(index_.GetDisks() | std::views::values, id, &pb::DiskRecord::id) > 0;
+}
+
+bool DiskAttacher::HasRecord(const std::string& path) const {
+  return std::ranges::count(index_.GetDisks() | std::views::values, path, &pb::DiskRecord::path) > 0;
 }
 
 Task<> DiskAttacher::WaitForAttempts() {
@@ -110,6 +140,8 @@ Task<Status> DiskAttacher::AttachDisk(const std::string& path, bool may_add_disk
   Disk& target = environment_.get_data_disk(path);
   const Result<std::vector<std::string>> names = co_await ListNames(target);
   if (!names.ok()) co_return disks_.AllowsDisks() ? names.status() : RequireLevel();
+  if (const std::optional<uint64_t> id = FindOwnId(*names); id && !may_format_ && !HasRecord(*id))
+    FIRN_CO_RETURN_IF_ERROR(co_await DetectLostIndex(target, GetDirectoryName(*id) + "/segments"));
   const Result<DataDisk*> known_disk = FindKnownDisk(path, *names);
   FIRN_CO_RETURN_IF_ERROR(known_disk);
   DataDisk* disk = *known_disk;
@@ -119,8 +151,7 @@ Task<Status> DiskAttacher::AttachDisk(const std::string& path, bool may_add_disk
     if (!may_add_disk) co_return Status(pb::IO_ERROR, "the disk was removed or has moved; run `firn disk add`");
     const Result<uint64_t> id = co_await ClaimDisk(path, *names);
     FIRN_CO_RETURN_IF_ERROR(id);
-    if (environment_.require_feature_level)
-      FIRN_CO_RETURN_IF_ERROR(environment_.require_feature_level(kDataDisksLevel));
+    FIRN_CO_RETURN_IF_ERROR(StoreLevel());
     disk = &disks_.AddDisk(*id, path);
   }
   disk->GetGuard().Connect(target, GetDirectoryName(disk->GetRecord().id()));
@@ -186,12 +217,24 @@ Task<Result<uint64_t>> DiskAttacher::ClaimDisk(const std::string& path, const st
   if (!names.empty()) co_return Status(pb::INVALID_ARGUMENT, DescribeContent(names) + "; a new disk must be empty");
   FIRN_CO_RETURN_IF_ERROR(RequireLevel());
   if (!may_format_) co_return Status(pb::BUSY, "the node is starting");
+  Disk& target = environment_.get_data_disk(path);
+  const Result<DiskSpace> space = co_await target.GetSpace();
+  FIRN_CO_RETURN_IF_ERROR(space);
+  const Status conflict(pb::INVALID_ARGUMENT, "another path of the node leads to the same directory");
+  if (space->directory_id != 0 && !claimed_directories_.insert(space->directory_id).second) co_return conflict;
+  const absl::Cleanup release = [&] { claimed_directories_.erase(space->directory_id); };
+  const Result<std::vector<std::string>> present_names = co_await ListNames(target);
+  FIRN_CO_RETURN_IF_ERROR(present_names);
+  if (!present_names->empty()) co_return conflict;
   const uint64_t id = GetRandom();
-  FIRN_CO_RETURN_IF_ERROR(co_await environment_.get_data_disk(path).CreateDirectory(GetDirectoryName(id)));
-  // Another path may lead to the same directory.
-  const auto has_id = [id](const pb::DiskRecord& record) { return record.id() == id; };
-  if (std::ranges::none_of(index_.GetDisks() | std::views::values, has_id)) co_return id;
-  co_return Status(pb::INVALID_ARGUMENT, "another path of the node leads to the same directory");
+  FIRN_CO_RETURN_IF_ERROR(co_await target.CreateDirectory(GetDirectoryName(id)));
+  if (HasRecord(id)) co_return conflict;
+  co_return id;
+}
+
+// Keeps the programs that know no disks off the data directory.
+Status DiskAttacher::StoreLevel() const {
+  return environment_.require_feature_level ? environment_.require_feature_level(kDataDisksLevel) : Status();
 }
 
 Status DiskAttacher::RequireLevel() const {
@@ -231,7 +274,8 @@ pb::DiskStatus DiskAttacher::DescribeDisk(DataDisk& disk) {
     status.set_error(disk.GetSegments().GetWriteMonitor().GetLastError());
   }
   if (!disks_.IsActive(disk)) {
-    status.set_state(record.chunk_count() == 0 && disk.pending_bytes == 0 ? "drained" : "draining");
+    status.set_state(record.chunk_count() == 0 && disk.pending_bytes == 0 && !IsUnindexed(disk) ? "drained"
+                                                                                                : "draining");
   } else if (!disk.IsWorking()) {
     status.set_state("failed");
   } else {
@@ -244,15 +288,14 @@ Task<Status> DiskAttacher::ChangeDisk(const pb::ChangeDiskRequest& request) {
   using Request = pb::ChangeDiskRequest;
   FIRN_CO_RETURN_IF_ERROR(ValidateDiskPath(request.path()));
   FIRN_CO_RETURN_IF_ERROR(RequireLevel());
-  if (environment_.require_feature_level) FIRN_CO_RETURN_IF_ERROR(environment_.require_feature_level(kDataDisksLevel));
+  FIRN_CO_RETURN_IF_ERROR(StoreLevel());
   const std::string path = NormalizeDiskPath(request.path());
   DataDisk* disk = disks_.FindDisk(path);
-  const auto has_path = [&path](const pb::DiskRecord& record) { return record.path() == path; };
   Status status(pb::INVALID_ARGUMENT, fmt::format("the node has no disk {}; see `firn disk list`", path));
   if (request.action() == Request::ADD) {
     status = co_await AddDisk(path);
   } else if (request.action() == Request::REMOVE && disk == nullptr) {
-    if (slots_.erase(path) > 0 || std::ranges::any_of(index_.GetDisks() | std::views::values, has_path)) status = {};
+    if (slots_.erase(path) > 0 || HasRecord(path)) status = {};
   } else if (disk == nullptr) {
     co_return status;
   } else if (request.action() == Request::REMOVE) {
@@ -325,6 +368,8 @@ Status DiskAttacher::RemoveDisk(DataDisk& disk, bool is_forced) {
   FIRN_RETURN_IF_ERROR(CheckOtherDiskIsActive(disk));
   const std::string path = disk.GetRecord().path();
   const bool may_be_forced = !disk.IsWorking() && disk.GetNumber() != kDataDirectoryDisk;
+  if (IsUnindexed(disk) && !is_forced)
+    return {pb::BUSY, path + " may have chunks that the index lacks; attach it, or give them up with --force"};
   if ((disk.GetRecord().chunk_count() > 0 || disk.pending_bytes > 0) && !(may_be_forced && is_forced)) {
     return {pb::BUSY, fmt::format("{} still has {} chunks; {}", path, disk.GetRecord().chunk_count(),
                                   may_be_forced ? "wait for their repair, or give them up with --force"

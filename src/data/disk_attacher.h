@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 
 #include "data/disk_set.h"
@@ -15,8 +16,8 @@ class DiskAttacher {
  public:
   DiskAttacher(const Environment& environment, ChunkIndex& index, DiskSet& disks);
 
-  // Returns once the disks that answer have been replayed.
-  Task<> Start();
+  // Returns once the disks that answer have been replayed. Fails only for the data directory.
+  Task<Status> Start();
 
   pb::DiskList ListDisks();
   Task<Status> ChangeDisk(const pb::ChangeDiskRequest& request);
@@ -30,6 +31,10 @@ class DiskAttacher {
     TaskScope tasks;
   };
 
+  // If `directory` of `disk`, which the index does not know, has segments, records each new path as a missing disk.
+  Task<Status> DetectLostIndex(Disk& disk, std::string directory);
+  bool HasRecord(uint64_t id) const;
+  bool HasRecord(const std::string& path) const;
   Task<> WaitForAttempts();
   void StartSlot(const std::string& path, bool may_add_disk);
   Task<> WatchPath(std::string path, Slot& slot);
@@ -41,6 +46,7 @@ class DiskAttacher {
   Task<Result<uint64_t>> ClaimDisk(const std::string& path, const std::vector<std::string>& names);
   std::string GetDirectoryName(uint64_t id) const { return fmt::format("{}{:016x}", name_prefix_, id); }
   Status RequireLevel() const;
+  Status StoreLevel() const;
 
   Task<Status> AddDisk(std::string path);
   Task<Status> ReplaceDisk(std::string path);
@@ -55,6 +61,7 @@ class DiskAttacher {
   const std::string name_prefix_;
   bool may_format_ = false;  // Not before the start knows whether the index was lost.
   bool has_started_ = false;
+  std::set<uint64_t> claimed_directories_;  // The ids of those that are being formatted.
   Notifier attempt_finished_;
   std::map<std::string, Slot> slots_;  // By path, without the data directory.
 };

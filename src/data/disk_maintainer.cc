@@ -26,6 +26,7 @@ constexpr Duration kBalancingDelay = 10s;
 
 DiskMaintainer::DiskMaintainer(ChunkStore& store, ChunkRepairer& repairer, MapClient& maps)
     : store_(store), disks_(store.GetDisks()), repairer_(repairer), maps_(maps) {
+  tasks_.Spawn(WatchDisks());
   tasks_.Spawn(RunPasses());
   tasks_.Spawn(RunSegmentSearches());
 }
@@ -63,6 +64,19 @@ bool DiskMaintainer::NeedsBalancing() const {
   });
 }
 
+// Apart from the passes, during one of which a disk may recover, take new chunks and fail again.
+Task<> DiskMaintainer::WatchDisks() {
+  Notifier& changed = disks_.GetChangeNotifier();
+  while (disks_.GetDisks().size() == 1) co_await changed.Wait();
+  const auto has_recovered = [this](const DataDisk* disk) { return !disks_.HasFailed(*disk); };
+  while (true) {
+    std::erase_if(scheduled_disks_, has_recovered);
+    std::erase_if(scheduling_disks_, has_recovered);
+    tasks_.Spawn(disks_.StoreCapacities());
+    co_await changed.Wait(GetNow() + kPollInterval);
+  }
+}
+
 Task<> DiskMaintainer::RunPasses() {
   const auto disks = disks_.GetDisks() | std::views::values;
   Notifier& changed = disks_.GetChangeNotifier();
@@ -71,7 +85,6 @@ Task<> DiskMaintainer::RunPasses() {
   TimePoint balancing_time = GetNow() + kBalancingDelay;
   while (true) {
     if (disks_.IsActive(disks.front())) std::ignore = co_await disks.front().MeasureSpace();
-    std::erase_if(scheduled_disks_, [this](const DataDisk* disk) { return !disks_.HasFailed(*disk); });
     if (maps_.GetMap().chunk_placements_size() > 1 || !NeedsBalancing())
       balancing_time = std::max(balancing_time, GetNow() + kBalancingDelay);
     const bool is_balancing = GetNow() >= balancing_time;
@@ -90,7 +103,6 @@ Task<> DiskMaintainer::RunPasses() {
 
 Task<> DiskMaintainer::RunPass(bool is_balancing) {
   const auto disks = disks_.GetDisks() | std::views::values;
-  std::set<const DataDisk*> failed_disks;
   std::set<const DataDisk*> returned_disks;
   for (DataDisk& disk : disks) {
     if (std::exchange(disk.has_returned, false)) {
@@ -99,7 +111,7 @@ Task<> DiskMaintainer::RunPass(bool is_balancing) {
     }
     if (!HasUnscheduledRepairs(disk)) continue;
     spdlog::warn("repairing the {} chunks of the disk {}", disk.GetRecord().chunk_count(), disk.GetRecord().path());
-    failed_disks.insert(&disk);
+    scheduling_disks_.insert(&disk);
   }
   is_checking_ = !returned_disks.empty();
   TaskScope moves;
@@ -109,12 +121,12 @@ Task<> DiskMaintainer::RunPass(bool is_balancing) {
     cursor = page.back().id;
     // A move takes hours where a scan takes minutes, so moves yield to a disk that has failed or returned meanwhile.
     const bool may_move = !IsReconciling();
-    if (!may_move && failed_disks.empty() && returned_disks.empty()) break;
+    if (!may_move && scheduling_disks_.empty() && returned_disks.empty()) break;
     const double fill_limit = is_balancing ? kBalancedFillRatio * ComputeMeanFill() : HUGE_VAL;
     std::vector<SegmentEntry> unchecked_entries;
     for (const SegmentEntry& entry : page) {
       DataDisk& source = disks_.GetDisk(entry.record.segment());
-      if (failed_disks.contains(&source)) {
+      if (scheduling_disks_.contains(&source)) {
         co_await repairer_.WaitForCapacity();
         repairer_.Schedule(entry.id, 0s);
       } else if (returned_disks.contains(&source)) {
@@ -130,7 +142,7 @@ Task<> DiskMaintainer::RunPass(bool is_balancing) {
     co_await store_.CheckRecords(std::move(unchecked_entries), /*verify_content=*/false);
   }
   co_await moves.WaitUntilAtMost(0);
-  scheduled_disks_.merge(failed_disks);
+  scheduled_disks_.merge(std::exchange(scheduling_disks_, {}));
   is_checking_ = false;
 }
 

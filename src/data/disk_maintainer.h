@@ -26,6 +26,7 @@ class DiskMaintainer {
   double ComputeMeanFill() const;
   bool NeedsBalancing() const;
 
+  Task<> WatchDisks();
   Task<> RunPasses();
   Task<> RunPass(bool is_balancing);
   // Null if a chunk of `length` bytes should stay on `source`. A `fill_limit` of infinity only drains.
@@ -38,6 +39,7 @@ class DiskMaintainer {
   ChunkRepairer& repairer_;
   MapClient& maps_;
   std::set<const DataDisk*> scheduled_disks_;   // Failed ones, for all of whose chunks a repair has been scheduled.
+  std::set<const DataDisk*> scheduling_disks_;  // Those for which the current pass does that.
   bool is_checking_ = false;                    // The current pass covers a disk that has returned.
   std::map<DiskNumber, int64_t> moving_bytes_;  // What the moves in progress add to each disk.
   uint64_t moved_count_ = 0;

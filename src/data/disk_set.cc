@@ -1,6 +1,7 @@
 #include "data/disk_set.h"
 
 #include <ranges>
+#include <set>
 
 #include <absl/cleanup/cleanup.h>
 
@@ -25,6 +26,19 @@ uint64_t GetStoredSize(const std::vector<ChunkWrite>& writes) {
   for (const ChunkWrite& write : writes) size += GetChunkHeaderSize(write.data.size()) + write.data.size();
   return size;
 }
+
+// Adds up the space of disks, and counts it once for those that share a file system.
+class SpaceSum {
+ public:
+  void Add(const DataDisk& disk, uint64_t bytes) {
+    if (disk.GetPoolId() == 0 || pool_ids_.insert(disk.GetPoolId()).second) bytes_ += bytes;
+  }
+  uint64_t GetBytes() const { return bytes_; }
+
+ private:
+  std::set<uint64_t> pool_ids_;
+  uint64_t bytes_ = 0;
+};
 
 }  // namespace
 
@@ -142,14 +156,30 @@ Task<Status> DiskSet::WriteToDisk(DataDisk& disk, std::vector<ChunkWrite>& write
 }
 
 uint64_t DiskSet::ComputeCapacity(Duration grace) {
-  uint64_t capacity = 0;
+  SpaceSum capacity;
   for (DataDisk& disk : disks_ | std::views::values) {
     const bool is_counted = IsActive(disk) && !IsOverdue(disk);
     if (is_counted) disk.counted_time = GetNow();
     if (is_counted || disk.counted_time + grace > GetNow())
-      capacity += disk.GetTotalBytes() - ComputeDiskReserve(disk.GetTotalBytes());
+      capacity.Add(disk, disk.GetTotalBytes() - ComputeDiskReserve(disk.GetTotalBytes()));
   }
-  return capacity;
+  return capacity.GetBytes();
+}
+
+Task<> DiskSet::StoreCapacities() {
+  std::map<uint64_t, size_t> disk_counts;  // By pool.
+  for (const DataDisk& disk : disks_ | std::views::values) {
+    if (IsActive(disk) && disk.GetPoolId() != 0) ++disk_counts[disk.GetPoolId()];
+  }
+  bool has_changed = false;
+  for (const auto& [number, disk] : disks_) {
+    if (number == kDataDirectoryDisk || !IsActive(disk)) continue;
+    const uint64_t bytes = disk_counts[disk.GetPoolId()] > 1 || IsOverdue(disk) ? 0 : disk.GetTotalBytes();
+    if (bytes == disk.GetRecord().total_bytes()) continue;
+    index_.EditDisk(number, [bytes](pb::DiskRecord& record) { record.set_total_bytes(bytes); });
+    has_changed = true;
+  }
+  if (has_changed) std::ignore = co_await index_.Sync();
 }
 
 Duration DiskSet::GetOutageDuration() const {
@@ -165,18 +195,20 @@ void DiskSet::FillStatus(pb::DataNodeStatus& status) {
   status.set_is_failing_writes(std::ranges::none_of(disks_ | std::views::values, is_writable));
   if (status.is_failing_writes()) status.set_last_write_error("no disk is usable");
   status.set_capacity_bytes(ComputeCapacity(kPlacementDelay));
+  SpaceSum total;
+  SpaceSum available;
   for (const DataDisk& disk : disks_ | std::views::values) {
     const WriteMonitor& monitor = disk.GetSegments().GetWriteMonitor();
     status.set_bad_chunks_found(status.bad_chunks_found() + disk.GetSegments().GetBadChunkCount());
     status.set_writes_failed(status.writes_failed() + monitor.GetFailureCount());
     if (!IsActive(disk)) continue;
     if (status.is_failing_writes() && monitor.IsFailing()) status.set_last_write_error(monitor.GetLastError());
-    if (!IsOverdue(disk) || status.is_failing_writes())
-      status.set_total_bytes(status.total_bytes() + disk.GetTotalBytes());
+    if (!IsOverdue(disk) || status.is_failing_writes()) total.Add(disk, disk.GetTotalBytes());
     // A node that cannot write at all counts as one that is down, whose share of the space the others stand for.
-    if (disk.IsWorking() || status.is_failing_writes())
-      status.set_available_bytes(status.available_bytes() + disk.GetAvailableBytes());
+    if (disk.IsWorking() || status.is_failing_writes()) available.Add(disk, disk.GetAvailableBytes());
   }
+  status.set_total_bytes(total.GetBytes());
+  status.set_available_bytes(available.GetBytes());
 }
 
 }  // namespace firn

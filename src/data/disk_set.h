@@ -40,6 +40,8 @@ class DiskSet {
 
   // The node's weight in the placement. With `grace`, it includes the disks that have counted that recently.
   uint64_t ComputeCapacity(Duration grace = 0s);
+  // Records what each disk will add to the capacity, until it is overdue, if it is missing at the next start.
+  Task<> StoreCapacities();
   // For how long no active disk has been working.
   Duration GetOutageDuration() const;
   void FillStatus(pb::DataNodeStatus& status);

@@ -69,15 +69,24 @@ Task<> ShardFollower::FollowRestarts() {
   }
 }
 
+// Before any repair. A chunk that outlasted this position in a crash would miss its removal, and go into quarantine.
+Task<> ShardFollower::StoreFirstEventSequence() {
+  const pb::CheckChunksResponse response =
+      co_await CallUntilConfirmed(router_, history_, shard_, methods::kCheckChunks, {});
+  history_.UpdateRecord(shard_, [&](auto& record) { record.set_next_chunk_event(response.next_event_sequence()); });
+  std::ignore = co_await store_.GetIndexStore().Sync();  // HistoryTracker repeats it.
+}
+
 Task<> ShardFollower::FollowEvents() {
   while (true) {
     is_reconciling_ = true;
+    if (!history_.GetRecord(shard_).has_next_chunk_event()) co_await StoreFirstEventSequence();
     const pb::ListGroupChunksResponse start =
         co_await CallUntilAnswered(router_, shard_, methods::kListGroupChunks, {});
     caught_up_time_ = GetNow();
     const pb::HistoryRecord& record = history_.GetRecord(shard_);
     pb::ReadChunkEventsRequest request;
-    request.set_sequence(record.has_next_chunk_event() ? record.next_chunk_event() : start.next_event_sequence());
+    request.set_sequence(record.next_chunk_event());
     TaskScope reconciliation;
     std::optional<TaskScope> quarantine_check;
     uint64_t branch = record.position().branch();

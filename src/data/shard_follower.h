@@ -47,6 +47,7 @@ class ShardFollower {
   enum class CheckKind { kInventory, kUnconfirmed, kQuarantined, kExpired };
 
   Task<> FollowRestarts();
+  Task<> StoreFirstEventSequence();
   Task<> FollowEvents();
   void ApplyEvents(const pb::ReadChunkEventsResponse& response);
   void RemoveChunks(std::vector<ChunkId> ids);

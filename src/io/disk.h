@@ -36,6 +36,9 @@ class File {
 struct DiskSpace {
   uint64_t total_bytes = 0;
   uint64_t available_bytes = 0;
+  // These are 0 if unknown, and may change with a remount.
+  uint64_t pool_id = 0;       // Equal for disks that share this space.
+  uint64_t directory_id = 0;  // Equal for disks that are one directory.
 };
 
 struct StoreOptions {

@@ -1,6 +1,8 @@
 #include "runtime/local_disk.h"
 
 #include <fcntl.h>
+#include <linux/fs.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <unistd.h>
@@ -9,6 +11,7 @@
 #include <cerrno>
 #include <map>
 
+#include "common/checksum.h"
 #include "common/limits.h"
 #include "runtime/corrupt_store.h"
 #include "runtime/local_file.h"
@@ -210,6 +213,24 @@ Status RemoveDirectoryAtomically(const std::filesystem::path& path) {
   return error ? MakeErrnoStatus(error.value(), "cannot remove " + path.native()) : Status();
 }
 
+// 0 if the file system has no projects. statvfs reports a project's quota as the space of its directories.
+uint32_t GetProjectId(const std::filesystem::path& directory) {
+  const Result<UniqueDescriptor> descriptor = OpenLocalFile(directory, O_RDONLY | O_DIRECTORY);
+  fsxattr attributes{};
+  return descriptor.ok() && ioctl(descriptor->Get(), FS_IOC_FSGETXATTR, &attributes) == 0 ? attributes.fsx_projid : 0;
+}
+
+Result<DiskSpace> MeasureSpace(const std::filesystem::path& directory) {
+  struct statvfs space{};
+  struct stat status{};
+  FIRN_RETURN_IF_ERROR(CheckCall(statvfs(directory.c_str(), &space), "get the free space of", directory.native()));
+  FIRN_RETURN_IF_ERROR(CheckCall(stat(directory.c_str(), &status), "get the status of", directory.native()));
+  return DiskSpace{.total_bytes = space.f_blocks * space.f_frsize,
+                   .available_bytes = space.f_bavail * space.f_frsize,
+                   .pool_id = MixBits(status.st_dev) + GetProjectId(directory),
+                   .directory_id = MixBits(status.st_dev) + status.st_ino};
+}
+
 // The files of a directory, without key-value stores. The pools must finish their jobs before it is destroyed.
 class DirectoryDisk : public Disk {
  public:
@@ -247,11 +268,7 @@ class DirectoryDisk : public Disk {
   }
 
   Task<Result<DiskSpace>> GetSpace() override {
-    return pools_.bulk.Run([this]() -> Result<DiskSpace> {
-      struct statvfs space{};
-      FIRN_RETURN_IF_ERROR(CheckCall(statvfs(root_.c_str(), &space), "get the free space of", root_.native()));
-      return DiskSpace{space.f_blocks * space.f_frsize, space.f_bavail * space.f_frsize};
-    });
+    return pools_.bulk.Run([this] { return MeasureSpace(root_); });
   }
 
   Task<Result<std::unique_ptr<KeyValueStore>>> OpenStore(std::string /*path*/, StoreOptions /*options*/) override {

@@ -12,6 +12,7 @@ from pathlib import Path
 import pytest
 
 from support.campaign import run_checked_load
+from support.disk_faults import corrupt_stored_copies
 from support.files import KIB, MIB, assert_same_bytes, write_file
 from support.marks import requires_root
 from support.stored_cluster import STORED_CLUSTER_DIRECTORY, compute_digest, load_cluster
@@ -217,6 +218,78 @@ def test_small_node_and_small_disk_add_to_the_capacity(stopped_cluster):
     assert not any(state["released"] for state in cluster.list_states("-r", cluster.mounts[0]))
     assert_files(cluster, contents)
     cluster.assert_fsck_passes()
+
+
+@requires_root
+@pytest.mark.cluster_options(data_disks=4, shards=2)
+def test_disks_on_one_file_system_count_its_space_once(stopped_cluster):
+    def wait_for_capacity():
+        wait_until(lambda: cluster.get_status()["fast_tier"]["capacity"] == 112 * MIB, "the capacity of one tmpfs")
+        wait_until(lambda: shutil.disk_usage(cluster.mounts[1]).total == 112 * MIB, "df's size")
+
+    cluster = stopped_cluster
+    cluster.start_all()
+    cluster.stop_all()
+    for index in range(3):
+        mount_tmpfs(cluster.directory / f"data/data-{index}", 128 * MIB)
+    cluster.start_all()
+    wait_for_capacity()
+    cluster.stop_all()
+    for index in range(3):
+        shutil.rmtree(cluster.directory / f"data/data-{index}/disk0")
+    cluster.start_all()
+    wait_for_capacity()
+
+
+@pytest.mark.cluster_options(data_disks=1, shards=2)
+def test_wait_for_a_drain_ends_if_a_chunk_is_lost(cluster):
+    content = write_file(cluster.mounts[0] / "lost", 100 * KIB)
+    nodes = cluster.list_processes("data")
+    wait_until(lambda: all(list_disks(cluster, node.name)["disk0"]["chunk_count"] for node in nodes), "3 replicas")
+    with cluster.pause(*nodes):
+        for node in nodes:
+            corrupt_stored_copies(node, content)
+    run_disk_command(cluster, "add", "data-0", "disk1")
+    result = run_disk_command(cluster, "drain", "--wait", "data-0", "disk0", check=False)
+    assert (result.returncode, "firn fsck" in result.stderr) == (1, True), result.stderr
+    (cluster.mounts[0] / "lost").unlink()
+    wait_for_disk(cluster, "data-0", "disk0", state="drained")
+
+
+@pytest.mark.cluster_options(shards=2)
+def test_two_paths_of_one_directory_are_one_disk(cluster):
+    directory = cluster.scratch_directory / "disk"
+    directory.mkdir()
+    paths = [cluster.scratch_directory / f"link{index}" for index in range(8)]
+    for path in paths:
+        path.symlink_to(directory)
+    cluster.stop_all()
+    config = cluster.directory / "firn.toml"
+    line = 'name = "data-0"\n'
+    config.write_text(config.read_text().replace(line, f"{line}disks = {json.dumps(list(map(str, paths)))}\n"))
+    cluster.start_all()
+    wait_until(lambda: any(disk["state"] == "active" for disk in list_disks(cluster).values()), "an active disk")
+    contents = write_files(cluster, 16, 100 * KIB)
+    assert len(list(directory.iterdir())) == 1
+    wait_until(lambda: sum("same disk" in disk["error"] for disk in list_disks(cluster).values()) == 7, "the errors")
+    assert_files(cluster, contents)
+
+
+@pytest.mark.cluster_options(shards=2)
+def test_empty_mount_point_is_not_formatted_if_only_the_data_directory_has_chunks(cluster):
+    write_files(cluster, 4, 100 * KIB)
+    disk = cluster.scratch_directory / "disk"
+    disk.mkdir()
+    run_disk_command(cluster, "add", "data-0", disk)
+    node = cluster.get_process("data-0")
+    cluster.kill(node)
+    shutil.rmtree(Path(node.data_dir) / "index")
+    disk.rename(cluster.scratch_directory / "unmounted")
+    disk.mkdir()
+    cluster.start(node)
+    assert list(disk.iterdir()) == []
+    (cluster.scratch_directory / "unmounted").rename(disk)
+    wait_for_disk(cluster, "data-0", str(disk), state="active")
 
 
 @requires_root

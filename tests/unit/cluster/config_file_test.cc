@@ -128,6 +128,16 @@ TEST(ConfigFileTest, DisksAreValidatedAndEditedInPlace) {
       *SetDiskListed("\xef\xbb\xbf" + nodes + "disks = [\"/\u00e4\", '/b/']  # kept\r\n", 2, "/b", false);
   EXPECT_THAT(list_disks(text), testing::ElementsAre("/\u00e4"));
   EXPECT_THAT(text, testing::EndsWith("]  # kept\r\n"));
+  const std::string bays = nodes + "disks = [  # front\n  '/a',  # bay 1\n  '/b',  # bay 2\n  '/c'  # bay 3\n]\n";
+  EXPECT_EQ(*SetDiskListed(bays, 2, "/b", false), nodes + "disks = [  # front\n  '/a',  # bay 1\n  '/c'  # bay 3\n]\n");
+  EXPECT_THAT(*SetDiskListed(bays, 2, "/d", true), testing::EndsWith("# bay 2\n  '/c',  # bay 3\n  \"/d\",\n]\n"));
+  for (const char* list :
+       {"['/a','/b']", "[ '/a' , '/b' , ]", "['/a' # x, y\r\n, '/b'\r\n]", "[\n'/a', '/b', # ]\n]"}) {
+    const std::string listed = nodes + "disks = " + list;
+    EXPECT_THAT(list_disks(*SetDiskListed(listed, 2, "/c", true)), testing::ElementsAre("/a", "/b", "/c")) << list;
+    EXPECT_THAT(list_disks(*SetDiskListed(listed, 2, "/a", false)), testing::ElementsAre("/b")) << list;
+    EXPECT_THAT(list_disks(*SetDiskListed(listed, 2, "/b", false)), testing::ElementsAre("/a")) << list;
+  }
   for (const auto& [value, message] : {std::pair("[]", "one or more strings"),
                                        {"\"/a\"", "one or more strings"},
                                        {"[\"/a\", \"/a/\"]", "listed twice"},

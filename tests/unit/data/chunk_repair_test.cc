@@ -239,6 +239,19 @@ void InjectFault(DataCluster& cluster, const std::vector<sim::DiskImage>& images
   }
 }
 
+TEST(ChunkFaultTest, PowerLossDuringTheFirstRepairsKeepsTheEventPosition) {
+  DataCluster cluster;
+  cluster.WriteCommitted(1, 50, kKiB);
+  RestartWithImage(*cluster.nodes[0], {});
+  cluster.world.RunFor(500ms);
+  ASSERT_EQ(cluster.ListIntact(*cluster.nodes[0]).size(), 50);
+  const sim::DiskImage image = cluster.nodes[0]->GetDisk().TakeImage();
+  for (uint64_t number = 1; number <= 50; ++number) cluster.shard.Remove(DataCluster::MakeId(number));
+  RestartWithImage(*cluster.nodes[0], image);
+  cluster.world.RunFor(10s);
+  EXPECT_EQ(cluster.GetNodeStatus(*cluster.nodes[0]).chunk_count(), 0);
+}
+
 TEST_F(ChunkRepairTest, CopyChunksAreSpreadOverAllNodes) {
   const pb::ClusterMap map = MakeInitialMap(sim::MakeClusterConfig({.data_count = 8}));
   std::set<NodeId> replicas;

@@ -60,6 +60,15 @@ struct DiskCluster : DataCluster {
         .status();
   }
 
+  // Whether the node denies that it has an intact copy, which a restore of the metadata takes for a loss.
+  bool DeniesChunk(uint64_t number, int node = 0) {
+    pb::FindChunksRequest request;
+    *request.add_ids() = MakeId(number).ToProto();
+    const auto response =
+        world.Run(meta, CallNode(meta.GetNetwork(), {nodes[node]->GetNodeId()}, methods::kFindChunks, request, 1s));
+    return response.ok() && !response->is_intact(0);
+  }
+
   // Leaves an empty mount point, and returns what the disk had.
   static sim::DiskImage Unmount(sim::SimDisk& disk) {
     sim::DiskImage image = disk.TakeImage();
@@ -179,6 +188,45 @@ TEST_F(DiskSetTest, DiskThatFailsWritesIsRepairedElsewhereAndUsedAgainOnceItWork
   EXPECT_EQ(GetDiskStatus(1).chunk_count(), 10);
 }
 
+TEST_F(DiskSetTest, ReadOnlyDiskIsCopiedIfNoOtherNodeAnswers) {
+  nodes[1]->Pause();
+  GetDisk(1).GetConditions().sync_error_probability = 1;
+  WriteEach(kChunkCount + 1, 20);
+  nodes[2]->Pause();
+  world.RunFor(1min);
+  EXPECT_EQ(GetDiskStatus(1).state(), "failed");
+  EXPECT_EQ(GetDiskStatus(1).chunk_count(), 0);
+  EXPECT_EQ(ListIntact(*nodes[0]), MakeNumbers(1, kChunkCount + 20));
+}
+
+TEST_F(DiskSetTest, ChunkOnAReadOnlyDiskIsNotDeniedWhileTheOtherDisksAreFull) {
+  GetDisk(1).GetConditions().sync_error_probability = 1;
+  WriteEach(kChunkCount + 1, 20);
+  for (const int index : {0, 2, 3}) GetDisk(index).GetConditions().capacity_bytes = GetDisk(index).GetUsedBytes();
+  world.RunFor(20s);
+  ASSERT_EQ(GetDiskStatus(1).state(), "failed");
+  ASSERT_GT(GetDiskStatus(1).chunk_count(), 0);
+  ASSERT_TRUE(DeniesChunk(9999));
+  for (uint64_t number = 1; number <= kChunkCount; ++number) ASSERT_FALSE(DeniesChunk(number)) << number;
+}
+
+TEST_F(DiskSetTest, DiskThatReturnsAndFailsAgainDuringADrainIsRepairedAgain) {
+  WriteEach(kChunkCount + 1, 3 * kChunkCount);
+  const sim::DiskImage image = Unmount(GetDisk(1));
+  world.RunFor(10s);
+  ASSERT_EQ(GetDiskStatus(1).chunk_count(), 0);
+  GetDisk(0).GetConditions().latency = 400ms;
+  ASSERT_TRUE(ChangeDisk(Request::DRAIN, GetPath(0)).ok());
+  GetDisk(1).RestoreImage(image);
+  world.RunFor(4s);
+  ASSERT_GT(GetDiskStatus(1).chunk_count(), 0);
+  Unmount(GetDisk(1));
+  world.RunFor(2s);
+  ASSERT_EQ(GetDiskStatus(0).state(), "draining");
+  world.RunFor(1min);
+  ExpectRepairedWithout(1, 4 * kChunkCount);
+}
+
 TEST_F(DiskSetTest, DiskThatFailsOnlyReadsIsRepairedElsewhereButOneWithABadChunkStays) {
   int corrupted_count = 0;
   for (int index = 0; index < 4; ++index)
@@ -237,6 +285,18 @@ TEST_F(DiskSetTest, EmptyMountPointIsNeverWrittenAndKeepsItsWeightForReplacement
   world.RunFor(10s);
   EXPECT_EQ(GetDiskStatus(0).state(), "active");
   EXPECT_THAT(GetDisk(0).ListAllFiles(), IsEmpty());
+}
+
+TEST_F(DiskSetTest, RestartDoesNotCountAnOverdueDiskAgain) {
+  const uint64_t capacity = GetNodeStatus(*nodes[0]).capacity_bytes();
+  const sim::DiskImage image = Unmount(GetDisk(0));
+  world.RunFor(config.replacement_delay + 1min);
+  nodes[0]->Restart();
+  world.RunFor(5s);
+  EXPECT_EQ(GetNodeStatus(*nodes[0]).capacity_bytes(), capacity / 4 * 3);
+  GetDisk(0).RestoreImage(image);
+  world.RunFor(5s);
+  EXPECT_EQ(GetNodeStatus(*nodes[0]).capacity_bytes(), capacity);
 }
 
 TEST_F(DiskSetTest, ChunksOnAbsentDisksAreLostOnlyOnceTheOperatorGivesThemUp) {
@@ -341,9 +401,47 @@ TEST_F(DiskSetTest, EmptyMountPointIsNotFormattedAfterTheLossOfTheIndex) {
     world.RunFor(5s);
     EXPECT_THAT(GetDiskStatus(2).error(), HasSubstr("is empty"));
     for (uint64_t number = 1; number <= kChunkCount; ++number) ASSERT_NE(ReadFromNode(number).code(), pb::NOT_FOUND);
+    EXPECT_THAT(ChangeDisk(Request::REMOVE, GetPath(2)).message(), HasSubstr("--force"));
   }
   GetDisk(2).RestoreImage(image);
   world.RunFor(2s);
+  EXPECT_EQ(ListIntact(*nodes[0]), MakeNumbers(1, kChunkCount));
+}
+
+TEST_F(DiskSetTest, EmptyMountPointIsNotFormattedAfterACrashDuringTheRebuildOfTheIndex) {
+  const sim::DiskImage image = Unmount(GetDisk(2));
+  nodes[1]->Pause();
+  nodes[2]->Pause();
+  GetDisk(0).GetConditions().latency = 100ms;
+  for (Duration delay = 100ms; delay < 2s; delay += 100ms) {
+    nodes[0]->Crash();
+    nodes[0]->GetDisk().Wipe();
+    nodes[0]->Start();
+    world.RunFor(delay);
+    nodes[0]->Restart();
+    world.RunFor(10s);
+    ASSERT_EQ(GetDisk(2).TakeImage().directories.size(), 1) << ToMilliseconds(delay);
+  }
+  GetDisk(2).RestoreImage(image);
+  world.RunFor(2s);
+  EXPECT_EQ(ListIntact(*nodes[0]), MakeNumbers(1, kChunkCount));
+}
+
+TEST_F(DiskSetTest, ReplaceAttachesTheDisksThatWereAllUnmountedAtTheLossOfTheIndex) {
+  nodes[1]->Pause();
+  nodes[2]->Pause();
+  nodes[0]->Crash();
+  nodes[0]->GetDisk().Wipe();
+  std::vector<sim::DiskImage> images;
+  for (int index = 0; index < 4; ++index) images.push_back(Unmount(GetDisk(index)));
+  nodes[0]->Start();
+  world.RunFor(5s);
+  for (int index = 0; index < 4; ++index) GetDisk(index).RestoreImage(images[index]);
+  world.RunFor(5s);
+  for (int index = 0; index < 4; ++index) {
+    EXPECT_THAT(GetDiskStatus(index).error(), HasSubstr("firn disk replace"));
+    ASSERT_TRUE(ChangeDisk(Request::REPLACE, GetPath(index)).ok());
+  }
   EXPECT_EQ(ListIntact(*nodes[0]), MakeNumbers(1, kChunkCount));
 }
 
