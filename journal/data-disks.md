@@ -77,7 +77,7 @@ capacity under its old share would halve the tier for a second, and release file
 
 ## What a second reading found
 
-Each has a test that failed before its fix.
+Each has a test.
 
 | Fault | Cause | Fix |
 | --- | --- | --- |
