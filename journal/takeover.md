@@ -64,6 +64,14 @@ success, and reported a failure when the exiting process still had its listener.
 - **Ctrl-C** on a waiting successor let it take the mount over, and then unmount it. It now gives up before the point of no return.
 - The links in `/proc/PID/ns` cannot be read by a mount without `CAP_SYS_PTRACE` if its peer has that capability. The
   namespaces are compared by files that all may read.
+- **Any user could stop the mount.** The event loop closed a refused connection, and with it the descriptors in its unread
+  messages. A TCP socket with `SO_LINGER` and unsent data blocked all calls for as long as its sender liked. A worker now closes
+  one such connection at a time, so that user can delay only takeovers. `SO_PASSRIGHTS` would need Linux 6.16.
+- **A bind mount of the root** passed as the mount point. The successor made its own calls through that path, and its exit
+  detached only that mount and left the real one dead. The running process now compares the path and the read-only flag.
+- **A `SIGTERM` during the pause** was lost with the old process, and the file system stayed mounted. It now ends the takeover.
+- A wrong guess: a short write of the state to a stalled successor would make the mount wait for two timeouts. The pause was
+  1.23 s, so nothing was changed.
 
 ## Measurements
 

@@ -21,7 +21,7 @@ from support.marks import requires_root
 from support.metrics import find_free_address, scrape_metrics
 from support.processes import has_exited
 from support.users import OTHER_USER
-from support.waiting import start_blocking_call, wait_until
+from support.waiting import start_blocking_call, start_call, wait_until
 
 pytestmark = pytest.mark.cluster_options(shards=1, meta_nodes=1, data_nodes=1, movers=1, meta_threads=1)
 
@@ -30,15 +30,19 @@ CALL_TIMEOUT = 60
 Result = subprocess.CompletedProcess[str]
 
 
+def find_socket_name(cluster: Cluster) -> str:
+    device = cluster.mounts[0].stat().st_dev
+    prefix = f"firn-takeover/{os.major(device)}:{os.minor(device)}/"
+    (name,) = set(re.findall(f"@({prefix}\\w+)", Path("/proc/self/net/unix").read_text(errors="replace")))
+    return f"\0{name}"
+
+
 class Successor:
     """Sends the messages of proto/takeover.proto to mount-0, as far as a test lets it."""
 
     def __init__(self, cluster: Cluster, lowest_version: int = 1) -> None:
-        device = cluster.mounts[0].stat().st_dev
-        prefix = f"firn-takeover/{os.major(device)}:{os.minor(device)}/"
-        (name,) = set(re.findall(f"@({prefix}\\w+)", Path("/proc/self/net/unix").read_text(errors="replace")))
         self.socket = socket.socket(socket.AF_UNIX)
-        self.socket.connect(f"\0{name}")
+        self.socket.connect(find_socket_name(cluster))
         cluster_id = read_cluster_id(cluster).encode()
         libraries = subprocess.check_output(["ldd", cluster.binary_directory / "firn"], text=True)
         flags = bytes([0x20, 1, 0x28, "libfuse3.so.3 " not in libraries])
@@ -116,6 +120,44 @@ def test_process_with_fewer_rights_is_refused(shared_cluster: Cluster, run_firn_
         assert_fails(try_takeover(cluster, mount, launcher=launcher), 1, "another PID namespace")
 
 
+@requires_root
+def test_takeover_through_another_mount_of_the_root_is_refused(cluster: Cluster, tmp_path: Path) -> None:
+    """The process makes calls on its own mount point, which must therefore stay mounted and writable."""
+    mount = cluster.mounts[0]
+
+    def make_launcher(script: str) -> tuple[str, ...]:
+        return ("timeout", "20", "unshare", "--mount", "sh", "-c", f'{script} && exec "$@"', "sh")
+
+    with expect_no_change(cluster):
+        result = try_takeover(cluster, tmp_path, launcher=make_launcher(f"mount --bind {mount} {tmp_path}"))
+        assert_fails(result, 1, f"it is a bind mount of {mount}")
+        result = try_takeover(cluster, mount, launcher=make_launcher(f"mount -o remount,bind,ro {mount}"))
+        assert_fails(result, 1, "it is read-only for this process")
+
+
+def send_lingering_socket(socket_name: str, address: tuple[str, int]) -> None:
+    with socket.create_connection(address) as lingering, socket.socket(socket.AF_UNIX) as connection:
+        lingering.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 2 * CALL_TIMEOUT))
+        lingering.setblocking(False)
+        with contextlib.suppress(BlockingIOError):
+            while lingering.send(bytes(MIB)):
+                pass
+        connection.connect(socket_name)
+        socket.send_fds(connection, [b"x"], [lingering.fileno()])
+
+
+@requires_root
+def test_closing_a_refused_connection_delays_no_call(cluster: Cluster) -> None:
+    """Its unread message has the last reference to a socket, whose close waits until `server` reads or is closed."""
+    socket_name = find_socket_name(cluster)
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        with cluster.pause(cluster.get_process("mount-0")):
+            OTHER_USER.call(send_lingering_socket, socket_name, server.getsockname())
+        for index in range(3):
+            start_call((cluster.mounts[0] / str(index)).mkdir).result(CALL_TIMEOUT / 2)
+    cluster.restart(cluster.get_process("mount-0"))
+
+
 def test_process_that_cannot_reach_the_cluster_is_refused(cluster: Cluster) -> None:
     with expect_no_change(cluster), cluster.pause(*cluster.list_processes("meta")):
         assert_fails(try_takeover(cluster, cluster.mounts[0]), 75, "cannot reach the cluster")
@@ -142,6 +184,20 @@ def test_mount_goes_on_if_the_successor_fails(shared_cluster: Cluster, step: str
                 (cluster.mounts[0] / step).mkdir()
         wait_until(lambda: count_failures() > failure_count, "the end of the takeover")
     cluster.restart(cluster.get_process("mount-0"))
+
+
+def test_signal_to_a_paused_mount_ends_the_takeover_and_unmounts(cluster: Cluster) -> None:
+    process = cluster.get_process("mount-0")
+    successor = Successor(cluster)
+    with successor.socket:
+        successor.send_message(b"")
+        assert successor.receive_message() == b""
+        os.kill(process.pid, signal.SIGTERM)
+        successor.send_message(b"")
+        wait_until(lambda: has_exited(process.pid), "the exit of the mount's process")
+    assert "has taken the mount over" not in cluster.read_logs()["mount-0"]
+    assert str(cluster.mounts[0]) not in Path("/proc/self/mounts").read_text(errors="replace")
+    cluster.start(process)
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGKILL])

@@ -66,6 +66,8 @@ Task<Result<Predecessor>> Predecessor::Connect(const MountOptions& options, Netw
   request.set_cluster_id(options.config.cluster_id);
   request.set_updates_access_times(options.client.updates_access_times);
   request.set_has_parallel_lookups(kHasParallelLookups);
+  request.set_mount_point(options.mount_point);
+  request.set_is_read_only(FindTopmostMount(options.mount_point).value_or(MountInfo()).is_read_only);
   std::ignore = socket->SendMessage(request);  // A refusal can precede it.
   pb::TakeoverResponse response;
   UniqueDescriptor fuse_device;

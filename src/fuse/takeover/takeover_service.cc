@@ -1,5 +1,6 @@
 #include "fuse/takeover/takeover_service.h"
 
+#include <poll.h>
 #include <sys/wait.h>
 #include <sysexits.h>
 #include <unistd.h>
@@ -9,7 +10,9 @@
 #include <spdlog/spdlog.h>
 
 #include "client/state_archive.h"
+#include "common/escape.h"
 #include "common/versions.h"
+#include "fuse/mount_point.h"
 #include "runtime/proc_files.h"
 #include "runtime/worker_pool.h"
 
@@ -48,6 +51,17 @@ Status CheckPeer(const ucred& peer) {
   return {};
 }
 
+// The successor's own calls, which keep the kernel's caches coherent, would fail or reach another file system.
+Status CheckMountPoint(const pb::TakeoverRequest& request, const std::filesystem::path& own_path) {
+  const std::optional<MountInfo> own_mount = FindTopmostMount(own_path);
+  if (!own_mount || !own_mount->IsFirn()) return {};  // It has been moved.
+  if (!request.mount_point().empty() && request.mount_point() != own_path.native())
+    return {pb::INVALID_ARGUMENT, fmt::format("it is a bind mount of {}", EscapeName(own_path.native()))};
+  if (request.is_read_only() && !own_mount->is_read_only)
+    return {pb::INVALID_ARGUMENT, "it is read-only for this process, and writable for the running one"};
+  return {};
+}
+
 Task<> StoreOutcome(Task<Status> task, Future<Status> outcome) { outcome.Set(co_await task); }
 
 void SendRefusal(const TakeoverSocket& socket, const Status& error) {
@@ -62,13 +76,31 @@ void SendRefusal(const TakeoverSocket& socket, const Status& error) {
 TakeoverService::TakeoverService(Mount mount, DeviceReader& reader, UniqueDescriptor listener)
     : mount_(mount), reader_(reader), listener_(std::move(listener)) {}
 
+// Closing the listener closes the connections in its backlog; see RefuseConnection.
+TakeoverService::~TakeoverService() {
+  watch_.reset();
+  shutdown(listener_.Get(), SHUT_RDWR);
+  GetSharedWorkerPool().Submit([listener = std::move(listener_)] {});
+}
+
 void TakeoverService::AcceptConnection() {
   UniqueDescriptor descriptor(accept4(listener_.Get(), nullptr, nullptr, SOCK_CLOEXEC));
   if (!descriptor.IsOpen()) return;
-  const Socket socket = std::make_shared<TakeoverSocket>(std::move(descriptor));
+  Socket socket = std::make_shared<TakeoverSocket>(std::move(descriptor));
   socket->SetTimeout(kPreparationTimeout);
-  if (const Status status = CheckPeer(socket->GetPeer()); !status.ok()) return SendRefusal(*socket, status);
-  tasks_.Spawn(ServeConnection(socket));
+  const Status status = CheckPeer(socket->GetPeer());
+  tasks_.Spawn(status.ok() ? ServeConnection(std::move(socket)) : RefuseConnection(std::move(socket), status));
+}
+
+// Any user can connect. Closing the socket also closes the descriptors in its unread messages, which can block without
+// a bound. So a worker does it, for one connection at a time.
+Task<> TakeoverService::RefuseConnection(Socket socket, Status error) {
+  watch_->SetInterest(/*is_readable=*/false, /*is_writable=*/false);
+  co_await RunBlocking([socket = std::move(socket), error]() mutable {
+    SendRefusal(*std::exchange(socket, nullptr), error);
+    return true;
+  });
+  watch_->SetInterest(/*is_readable=*/true, /*is_writable=*/false);
 }
 
 Task<> TakeoverService::ServeConnection(Socket socket) {
@@ -107,6 +139,7 @@ Result<uint32_t> TakeoverService::CheckRequest(const pb::TakeoverRequest& reques
     return Status(pb::INVALID_ARGUMENT, fmt::format("it was mounted {} --noatime, which a takeover cannot change",
                                                     request.updates_access_times() ? "with" : "without"));
   }
+  FIRN_RETURN_IF_ERROR(CheckMountPoint(request, options.mount_point));
   if (request.has_parallel_lookups() != kHasParallelLookups)
     return Status(pb::NOT_SUPPORTED, "only one of the two programs has libfuse 3.17 or later; mount again");
   return version;
@@ -166,6 +199,12 @@ Status TakeoverService::HandOver(const TakeoverSocket& socket, uint32_t version)
   }
   if (!stream.Flush()) return socket.MakeError(stream.GetErrno());
   FIRN_RETURN_IF_ERROR(socket.ReceiveStep());
+  // The exit would discard the signal, and leave the file system mounted.
+  if (pollfd signal = {.fd = mount_.signal_descriptor, .events = POLLIN, .revents = 0}; poll(&signal, 1, 0) == 1) {
+    const Status error(pb::UNAVAILABLE, fmt::format("a signal is ending process {}", getpid()));
+    std::ignore = socket.SendStep(error);
+    return error;
+  }
 
   mount_.watchdog.SetArmed(false);
   if (const Status status = socket.SendStep(); !status.ok()) {

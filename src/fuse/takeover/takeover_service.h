@@ -19,15 +19,18 @@ class TakeoverService {
     const Dispatcher& dispatcher;
     Handover& handover;
     AbortWatchdog& watchdog;
+    int signal_descriptor;  // Readable after a request to end the process.
   };
 
   // `listener` is from TakeoverSocket::Listen.
   TakeoverService(Mount mount, DeviceReader& reader, UniqueDescriptor listener);
+  ~TakeoverService();
 
  private:
   using Socket = std::shared_ptr<const TakeoverSocket>;
 
   void AcceptConnection();
+  Task<> RefuseConnection(Socket socket, Status error);
   Task<> ServeConnection(Socket socket);
   // Returns the version of the state's format.
   Result<uint32_t> CheckRequest(const pb::TakeoverRequest& request) const;
@@ -38,8 +41,8 @@ class TakeoverService {
 
   Mount mount_;
   DeviceReader& reader_;
-  const UniqueDescriptor listener_;
-  const DescriptorWatch watch_{listener_.Get(), [this] { AcceptConnection(); }};
+  UniqueDescriptor listener_;
+  std::optional<DescriptorWatch> watch_{std::in_place, listener_.Get(), [this] { AcceptConnection(); }};
   std::optional<pid_t> successor_;
   std::map<pid_t, Socket> reload_sockets_;  // By the successor that each has asked for.
   TaskScope tasks_;
