@@ -10,6 +10,11 @@ All are from reading, unless the row says otherwise.
 | Effect | Where |
 | --- | --- |
 | Observed with [3,000 mounts](main-job-3000-mounts.md): appends and unaligned writes to one file give `ETIMEDOUT` without a fault. | `mutation_service.cc` |
+| Observed in 1 of 580 seeds (`firn_sim --seed 4` at 6ef850d8): 1.2 s after a partition of 20 ms, a read went on without a healthy client's buffer, whose append gave `ETIMEDOUT`. The client had an unanswered probe, probably behind a lost poll. It is a form of the README's issue of late messages | `session_table_handles.cc` |
+| `firn find --unused-for` follows the atime and the mtime, so it lists a file that was only read through a mapping for the whole period, and a fresh copy by `cp -p` | `docs/queries.md` |
+| The change log orders two shards' records by their clocks, and has no record of a cross-shard change that was planned before `register` enabled it. It has not run on a full metadata disk | `change-log.md` |
+| A takeover restarts a waiting read's `restore_timeout`, and an `hsm cancel` during the pause can miss that read. Observed: a pause of 2.1 s with a million directories, on a loaded machine | `takeover.md` |
+| `chmod` of one split directory to 160 different modes at once queues for up to 6.6 s (observed). Nothing checks the hashes of the archive digests against the records | `inventories.md` |
 | A diverged replica that leads for all of `purge_delay` still has a chunk destroyed. Removing millions of empty directories can fill the metadata disks' reserve | |
 | `firn upgrade finalize` does not see a mount that is cut off until its sessions expire. Open files count toward no pin limit. A metadata outage of over 10 s restarts running transfers | |
 | `RENAME_NOREPLACE` can give `EEXIST` for a target that another mount created after it had removed the source, if the caller gets no CPU for over 1 s between its two lookups | `lookup_guard.cc` |
@@ -42,7 +47,7 @@ All are from reading, unless the row says otherwise.
 | `st_blocks` is too high while the count of one call's removed extents takes over 2 s, which needs millions of them | `docs/storage.md` |
 | A rollback of one shard that undoes the `chmod` of a directory opens what was written below it on other shards. No record survives, so no fix is possible | `bug-partial-rollback.md` |
 | An undelete that no archive node has recorded is undone by a restore, with a warning. A name hint is outdated if another mount renamed an open empty or released file in a directory on another shard | `recovery-acceptance.md` |
-| Replicas of a shard are never compared, and its store has no scrubber. Three replicas that all lack records give no checkpoint and no backup, and no command repairs them | `key_value_store.md` |
+| Three replicas that all lack records give no checkpoint and no backup, and no command repairs them | `key_value_store.md` |
 | A restore reserves only the released bytes but stores each chunk that has one, so really full data disks can refuse it. A reader can wait two claim timeouts too long behind a bulk sweep | `hsm-scheduling.md` |
 | A file that an earlier version stored with over 32 names can leave its project until the review has run. fsck does not compare projects | `bug-hard-links-project-usage.md` |
 | A killed sole writer delays each open for writing by 2 s | |
@@ -57,5 +62,5 @@ All are from reading, unless the row says otherwise.
 3. **The 30 s bound behind a busy file rests on `/proc`.** A probe measures each lock's queue, but only a search of the threads tells a waiter
    from a writer; see `lock-queues.md`.
 
-The main job is far from its goal; `cost-of-0.4.0-fixes.md` has the latest figures. The simulator runs no backup, fills no quota or disk under its clients, and its
+The main job is far from its goal; `docs/performance.md` has the figures. The simulator runs no backup, fills no quota or disk under its clients, and its
 files are too small for the background cleanup of layouts. The archive has never met real tape or a real cloud.

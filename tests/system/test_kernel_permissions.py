@@ -140,6 +140,12 @@ def test_capability_does_not_hinder_a_chroot_below_a_private_directory(directory
     assert ROOT.call(get_errno, read_in_chroot_with_capability, directory, "private/public/file") == errno.EACCES
 
 
+@expect_failure("the mount cannot tell where a path has begun", raises=AssertionError)
+def test_capability_does_not_hinder_a_working_directory_below_a_private_one(directory, monkeypatch):
+    monkeypatch.chdir(create_file_below_private_directory(directory).parent)
+    assert run_with_capability("dac_read_search", "cat $0", Path("file")).stdout == "secret"
+
+
 def test_capability_does_not_hinder_a_bind_mount_below_a_private_directory(directory: Path, tmp_path: Path) -> None:
     path = create_file_below_private_directory(directory)
     subprocess.run(["mount", "--bind", path.parent, tmp_path], check=True)
