@@ -181,6 +181,22 @@ def test_checker_accepts_refused_release_only_until_dead_sessions_end(time, expe
     assert [violation.promise for violation in check_calls([release], [fault], 0)] == expected
 
 
+def test_checker_allows_a_takeover_to_end_only_the_running_commands_of_its_mount():
+    takeover = {"kind": "takeover", "target": "mount", "scope": "server", "replaced_mounts": ["host:/mnt"]}
+    result = {"status": 75, "errors": ["The process of the mount has been replaced; run the command again"]}
+    command = Call("firn", 1, 1, {"command": ["hsm", "release"]}, result, host="host", mount="/mnt")
+
+    def count_violations(**changes):
+        return len(list(check_calls([dataclasses.replace(command, **changes)], [Call("fault", 0, 2, takeover)], 0)))
+
+    assert count_violations() == 0
+    assert count_violations(mount="/other") == count_violations(start=3, end=3) == 1
+    assert count_violations(result=result | {"errors": ["unavailable"]}) == 1
+    assert count_violations(result=result | {"status": 1}) == 1
+    for error in ("EAGAIN", "ETIMEDOUT", "ENOTCONN"):
+        assert count_violations(operation="stat", error=error) == 1
+
+
 @pytest.mark.parametrize(("faulty_mount", "expected"), [("writer", set()), ("other", {"D1"})])
 def test_checker_expects_uncommitted_write_unless_its_mount_is_faulty(faulty_mount, expected):
     write = Call("write", 0, 5, {"inode": 10, "write_id": 1, "first": 0, "end": 1}, result=1, mount="writer")
