@@ -82,6 +82,7 @@ All on a machine with 32 cores and Linux 7.3 that other work had overloaded, so 
 | An idle mount, with a loop of opens | 170 | 2 to 4 ms, as without a takeover |
 | Main job on 2 mounts at 1,000 calls a second, 34 takeovers in 40 s | 250 | 416 ms and a p99 of 88 ms, without an error. A concurrent run without takeovers: 177 and 39 ms |
 | The same at 2,000 a second, 17 takeovers | 430 | 11.8 s, without an error. Without takeovers: 5.4 s and 218 `EAGAIN`, so that machine could not carry the rate |
+| Main job at 300 a second during a restore, beside 23 recorded workers on 3 mounts, 49 takeovers in 65 s | 80 to 340 | 1.85 s. A separate checker accepted all 95,743 calls |
 | Four writers of 1 MiB blocks at full speed | 75 | 349 ms; before the takeover 46 ms |
 | A million directories, 154 MB of state | 350 | 1.8, 1.9 and 2.1 s |
 
