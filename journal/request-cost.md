@@ -34,6 +34,7 @@ The metadata nodes look the same: 137,000 instructions and 5,800 such misses.
 | A thread reuses its coroutine frames; a task's result is moved twice instead of three times; an RPC's response is parsed into its result; `Status` has its message out of line | With the clock: 170 to 155. jemalloc: 14.6 to 8.7 | Yes |
 | A lookup runs through 5 coroutines of the client instead of 14; the search for a name allocates nothing; a directory's nodes are found by a hash instead of two searches of a B-tree | 155 to 147. These three were not measured apart | Yes |
 | jemalloc trims its thread cache every 2 or 4 MiB instead of every 64 KiB | jemalloc: 22 to 17 of 248 before the reuse of frames, and 4.9 to 4.5 of 88 after it | No: idle workers then keep so much that the test of the mount's heap fails |
+| Profile-guided and link-time optimization of the mount's 214 source files, trained by `campaign` on another seed | 216 and 211 to 190 and 186, at a load average of 600. Firn's own code: 140 to 119 | Not yet: see below |
 | Huge pages for the heap | 217 to 211, for 18 MiB more | No |
 | Huge pages for the code, by a preloaded library | 106 to 103, at a load average of 250 | No |
 
@@ -49,6 +50,12 @@ Wrong guesses:
 A pause of the process could always follow a reading, so a reading that lasts a few microseconds longer adds no new case, if two rules hold.
 A lease must have been valid after the request that uses it arrived, so each input discards the reading. And code that reads the clock twice to notice a stall must see that stall, so each
 write to the kernel and each read of `/proc` discards it too. The simulator's clock has always stood still during a callback. The servers keep reading the clock: it is under 2% of their user time, and they time blocking calls.
+
+## The profile-guided build
+
+It is the largest gain that is left, and takes two further builds and a local cluster. Servers end with `_exit`, so the counters must be a mapping of their file: `-fprofile-generate`,
+`-mllvm -runtime-counter-relocation` and `%c` in `LLVM_PROFILE_FILE`. `llvm-profdata` then rejects every file as truncated, because that mode writes no value profiles. For the row above I cleared
+their counts in the raw files; `-mllvm -disable-vp` should do the same. No script has run the whole sequence, so there is none in the repository, and no published figure uses it.
 
 ## Not built
 
