@@ -433,6 +433,7 @@ TEST_F(DiskSetTest, ReplaceAttachesTheDisksThatWereAllUnmountedAtTheLossOfTheInd
   nodes[0]->Crash();
   nodes[0]->GetDisk().Wipe();
   std::vector<sim::DiskImage> images;
+  images.reserve(4);
   for (int index = 0; index < 4; ++index) images.push_back(Unmount(GetDisk(index)));
   nodes[0]->Start();
   world.RunFor(5s);
