@@ -611,3 +611,10 @@ All ran on one machine that other work kept at a load average of 60 to 480.
 | Simulator, seeds from 9,000,000 | fabb571 | 20,000 seeds | 5 failed; see `weakest-points.md` |
 | System tests under `address,undefined` | 00da47a | Stopped after about 1,300 | Only the known leak of a detached mount's path was reported. 30 failures and errors on the busy machine were not analysed |
 | Audit, seed 40417 | 3a323a2 | 60 min, 9,786,650 calls, 302 faults | 17 violations: 2 of N1, 6 of A3, 4 of H2 and 5 of G3. Those of H2 follow from one write's `ESTALE`; see `weakest-points.md` |
+
+## A create that failed with `ENOTCONN`
+
+The short audit at 561783a3 found an `unlink` that succeeded on a name that no successful call had created. A mount had been killed during the earlier attempt, and the checker took `ENOTCONN` as "not applied".
+That is wrong for `open(O_CREAT)`: the kernel follows `CREATE` with a `GETATTR` for its permission check, and a caller that gets no CPU in between meets the aborted connection there.
+The run's history was not kept, so this was tested apart, by killing a mount under 32 creating threads. On an idle machine none of 28 creates with `ENOTCONN` had left a file. With the callers starved at the kill, 28 of 160 had.
+The checker now allows both outcomes for those two operations only.

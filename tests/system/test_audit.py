@@ -8,6 +8,7 @@ from audit import content, local_run
 from audit.administration import check_undelete_batch
 from audit.check_calls import check_calls, list_fault_events
 from audit.check_hsm import check_completeness, check_counters, check_reissued_inodes, check_removals, check_reports
+from audit.check_names import check_names
 from audit.check_resources import GROWTH_LIMITS, check_resources
 from audit.checker import check_group, check_history, summarize_report
 from audit.history import Call, HistoryWriter
@@ -108,6 +109,13 @@ def list_violated_promises(group="names", **changes):
 
 def test_checker_accepts_a_valid_history():
     assert list_violated_promises() == list_violated_promises("restores") == set()
+
+
+@pytest.mark.parametrize(("operation", "expected"), [("create", set()), ("mkdir", {"N1"})])
+def test_only_a_create_may_have_taken_effect_after_enotconn(operation, expected):
+    failed = Call(operation, 0, 1, {"parent": ROOT, "name": "a"}, error="ENOTCONN")
+    removal = Call("unlink", 2, 3, {"parent": ROOT, "name": "a"})
+    assert {violation.promise for violation in check_names([failed, removal], 0)} == expected
 
 
 PLANTED_FAULTS = {
