@@ -617,4 +617,4 @@ All ran on one machine that other work kept at a load average of 60 to 480.
 The short audit at 561783a3 found an `unlink` that succeeded on a name that no successful call had created. A mount had been killed during the earlier attempt, and the checker took `ENOTCONN` as "not applied".
 That is wrong for `open(O_CREAT)`: the kernel follows `CREATE` with a `GETATTR` for its permission check, and a caller that gets no CPU in between meets the aborted connection there.
 The run's history was not kept, so this was tested apart, by killing a mount under 32 creating threads. On an idle machine none of 28 creates with `ENOTCONN` had left a file. With the callers starved at the kill, 28 of 160 had.
-The checker now allows both outcomes for those two operations only.
+The checker now allows both outcomes for those two operations only, and only within the call.

@@ -12,7 +12,7 @@ from typing import NamedTuple
 
 from audit import main_job
 from audit.client import DIRECTORY_MODE
-from audit.history import Call, Violation
+from audit.history import INDEFINITE_ERRORS, Call, Violation
 
 MAX_BACKTRACK_COUNT = 50_000
 CHANGES = frozenset({"create", "open_or_create", "mkdir", "rmdir", "unlink", "link", "rename", "chmod", "setxattr"})
@@ -43,7 +43,7 @@ class Step:
     get_successors: Callable[[Namespace], Iterator[Namespace]]
 
     def get_end(self) -> float:
-        return math.inf if self.call.has_unknown_outcome() else self.call.end
+        return math.inf if self.call.error in INDEFINITE_ERRORS else self.call.end
 
     def is_observation(self) -> bool:
         return self.call.error in MODEL_ERRORS or self.call.operation not in CHANGES
@@ -59,7 +59,12 @@ class Model:
         self._placeholder = 0
 
     def list_steps(self, call: Call) -> list[Step]:
-        is_indefinite_change = call.has_unknown_outcome() and call.operation in CHANGES
+        is_indefinite_change = call.error in INDEFINITE_ERRORS and call.operation in CHANGES
+        # The kernel follows CREATE with a request for the permission check, and the mount can die between the two.
+        if call.error == "ENOTCONN" and call.operation in ("create", "open_or_create"):
+            self._placeholder -= 1
+            inode = self._placeholder
+            return [Step(call, lambda namespace: iter([*self._apply_change(call, inode, namespace), namespace]))]
         if call.error and call.error not in MODEL_ERRORS and not is_indefinite_change:
             return []
         if call.operation in MODE_CALLS:

@@ -37,11 +37,6 @@ class Call:
     host: str = ""
     mount: str = ""
 
-    def has_unknown_outcome(self) -> bool:
-        # The kernel follows CREATE with a request for the permission check, and the mount can die between the two.
-        is_creation = self.operation in ("create", "open_or_create")
-        return self.error in INDEFINITE_ERRORS or (is_creation and self.error == "ENOTCONN")
-
     def __str__(self) -> str:
         outcome = self.error or str(self.result)[:300]
         interval = f"[{self.start:.4f}, {self.end:.4f}]"

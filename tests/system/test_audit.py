@@ -118,6 +118,14 @@ def test_only_a_create_may_have_taken_effect_after_enotconn(operation, expected)
     assert {violation.promise for violation in check_names([failed, removal], 0)} == expected
 
 
+@pytest.mark.parametrize(("operation", "expected"), [("lookup", set()), ("unlink", {"N1"})])
+def test_create_takes_no_effect_after_it_has_given_enotconn(operation, expected):
+    arguments = {"parent": ROOT, "name": "a"}
+    calls = [Call("create", 0, 1, arguments, error="ENOTCONN"), Call("lookup", 2, 3, arguments, error="ENOENT")]
+    calls.append(Call(operation, 4, 5, arguments, error="ENOENT" if operation == "lookup" else None))
+    assert {violation.promise for violation in check_names(calls, 0)} == expected
+
+
 PLANTED_FAULTS = {
     "two_exclusive_creates": ("N1", "create_again", {"error": None, "result": [13, False]}),
     "two_equal_renames": ("N1", "rename_again", {"error": None}),

@@ -72,6 +72,17 @@ TEST_F(LoadPolicyTest, SuccessorsOfBusyShardsEvenOutTheFollowers) {
   EXPECT_THAT(policy_.PlanSuccessors(loads, {{4, 0}}), IsEmpty());
 }
 
+TEST_F(LoadPolicyTest, PlanOfSuccessorsChangesOnlyForAClearGain) {
+  const auto plan = [this](uint64_t first_count, uint64_t second_count, const std::map<NodeId, double>& peer_rates) {
+    const std::vector<ShardLoad> loads = {{1, first_count, 0s, {1, 2, 3}}, {2, second_count, 0s, {1, 2, 3}}};
+    policy_.AddInterval(loads, peer_rates);
+    return policy_.PlanSuccessors(loads, peer_rates);
+  };
+  EXPECT_THAT(plan(1010, 1000, {{2, 0}, {3, 0}}), ElementsAre(testing::Pair(1, 2), testing::Pair(2, 3)));
+  EXPECT_THAT(plan(900, 1100, {{2, 0}, {3, 0}}), ElementsAre(testing::Pair(1, 2), testing::Pair(2, 3)));
+  EXPECT_THAT(plan(900, 1100, {{2, 5000}, {3, 0}}), ElementsAre(testing::Pair(1, 3), testing::Pair(2, 3)));
+}
+
 TEST_F(LoadPolicyTest, NothingMovesIfTheFollowersAreAsBusy) {
   peer_rates_ = {{2, 33'000}, {3, 35'000}};
   EXPECT_THAT(RunIntervals(100, 1s), IsEmpty());
