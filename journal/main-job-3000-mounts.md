@@ -143,6 +143,11 @@ The second run's figures include 12 s in which most hosts were idle.
 
 The generator costs 43 to 48 us for each operation on tmpfs, on a loaded machine. 72% of that is in the kernel, and a third is the one timer of each arrival. Its own code has 8%, so it was left alone.
 
+## Third run: the reply cache and the cheaper request path
+
+The question: the reply cache, the reader threads, the new polling limits, weighted placement and indexed inventories have run on one machine only. What rate do 3,000 mounts
+hold with them, does the final verification pass, and is there no error and no call over 5 s when a leader and a mover are lost at 80% of that rate? The layout and the steps are those of the second run.
+
 ## Library clients, with split directories
 
 ce8a885b with both triggers on, 3,000 clients on the 24 client hosts, 1 million imported files, steps of 5 s. No call failed, and no answer was wrong. The restore of 200,000 small files ended within the first three steps.
