@@ -148,6 +148,64 @@ The generator costs 43 to 48 us for each operation on tmpfs, on a loaded machine
 The question: the reply cache, the reader threads, the new polling limits, weighted placement and indexed inventories have run on one machine only. What rate do 3,000 mounts
 hold with them, does the final verification pass, and is there no error and no call over 5 s when a leader and a mover are lost at 80% of that rate? The layout and the steps are those of the second run.
 
+All at 3b5f38e9 and feature level 8. Of 47 machines with 4 cores, the 8 with the most steal time in a test of 15 s were left out. That predicted little: one with none then had 50% five minutes later.
+In each run one client host had Linux 6.18.
+
+**No rate was held, and it served at most 5,700 a second, against 8,100. The verification passed:** 341,144 files, no wrong answer, no crash. 666 calls failed with `EAGAIN`. The restore took 246 s, against a limit of 189.
+
+| Latency in ms, p50 / p99 | Served/s | All operations | Slowest call | Steal: clients, metadata | Packets of the clients for each operation |
+| --- | --- | --- | --- | --- | --- |
+| 3,000/s | 2,957 | 83 / 6,987 | 29,309 | 7%, 11% | 31.7 |
+| 6,000/s | 4,415 | 1,614 / 17,033 | 28,438 | 8%, 9% | 32.1 |
+| 10,000/s | 5,468 | 5,295 / 19,957 | 24,628 | 8%, 14% | 27.8 |
+| 16,000/s | 5,718 | 10,382 / 23,850 | 27,378 | 7%, 6% | 27.8 |
+| 4,800/s; the root's leader and a mover lose power | 4,701 | 99 / 6,584 | 22,620 | 6%, 10% | 28.5 |
+
+Two shards had 45% and 27% of the files, and their preferred leaders had 50% and 35% steal in the first step. The root's shard left its leader three times and returned three times. 349 calls failed
+in one second, 16 s after one return. So this run cannot show whether the new code gains or loses. Its costs at 3,000 a second are about the second run's: 16.5 FUSE requests, 5.0 lookups and 10.9 ms of a mount's CPU time.
+
+In the failover, 22 hosts had no error and slowest calls of 7.9 to 11.0 s. Two with 3 and 8% idle time and 19 and 29% steal took 23 and 17 s, and had all of that step's `EAGAIN`s. All but one were "no time left to call shard N"
+for a call that had queued behind slow requests, 13 to 25 s after the fault, also for shards that had not failed. None came from the `FailFastWindow`.
+
+## Fourth run: client hosts with 8 cores
+
+The same build. The client hosts have 8 cores, and the metadata nodes are the third run's quietest machines. The rates fall by a fifth with each step, so that the step after the first held one is the failover.
+**It held 6,000 a second, 3% of the limit. No call failed, and the verification of 341,221 files passed.** Hosts, cores and placement changed together; the fullest shard had 27% of the files.
+
+| Phase | Limit | 50% | 90% | Last | Client hosts | Metadata hosts | Waiting for | The last one |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Start of 3,000 mounts | 0.7 | 2.9 | 3.0 | 3.1 | 51 / 2 / 0 / 2 / 45 | 15 / 7 / 0 / 2 / 76 | The clients' cores | Like the others |
+| Write 100,000 files, 4 GiB | 1.5 | 25.4 | 25.8 | 25.9 | 31 / 7 / 0 / 7 / 55 | 33 / 16 / 1 / 3 / 47 | Not examined | Like the others |
+| Archive and release them | | | | 37.2 | 5 / 2 / 0 / 3 / 90 | 10 / 6 / 0 / 1 / 83 | Archive nodes, 62% busy | One host runs it |
+| Create 240,000 files | 2.4 | 18.5 | 20.0 | 28.1 | 33 / 6 / 0 / 11 / 50 | 34 / 15 / 1 / 2 / 47 | 51,000 packets/s at one leader | 51% steal |
+| Load, 6,000/s for 30 s | 30 | 30.1 | 30.2 | 30.3 | 24 / 5 / 0 / 11 / 60 | 29 / 13 / 1 / 2 / 54 | 3.4 lookups of 5 ms | 53% steal |
+| Restore of 100,000 files | 190 | | | 243 | | | Drives; a mover was lost twice | |
+| Verify 341,000 files | 2.8 | 58.4 | 59.7 | 61.5 | 26 / 5 / 18 / 7 / 43 | 27 / 12 / 1 / 8 / 53 | 69,000 packets/s at one leader | 40% steal |
+
+| Latency in ms, p50 / p99 | stat | create | rename | unlink | Slowest call |
+| --- | --- | --- | --- | --- | --- |
+| **6,000/s, held** | 12 / 101 | 23 / 121 | 31 / 169 | 23 / 123 | 978 |
+| 4,800/s; the busiest shard's leader and a mover lose power | 23 / 3,228 | 40 / 3,494 | 56 / 3,934 | 41 / 3,358 | **7,044** |
+| 3,840/s, held; both restart | 16 / 121 | 28 / 138 | 38 / 194 | 28 / 150 | 1,026 |
+| 3,072/s; the shard returns to that node | 11 / 1,614 | 20 / 1,582 | 28 / 1,782 | 20 / 1,747 | 2,802 |
+| 2,458/s; the same two lose power again | 11 / 1,679 | 20 / 1,324 | 27 / 1,491 | 20 / 1,377 | 3,046 |
+
+At 6,000 a second, an operation costs 14.8 FUSE requests, 3.4 `Lookup` and `GetInode`, 1.8 polls, 17.8 packets of the client hosts, and 6.9 and 1.7 ms of CPU time in mounts and metadata nodes.
+
+A fifth run on these machines offered more. Its fullest shard had 40% of the files. It missed 7,500 a second, with a median host's p99 of 2.1 s, and later of 228 ms. It served at most 7,900, at 72,000 packets a second at that shard's leader, which had 5% steal.
+The mounts logged 35 `EAGAIN`s. It was stopped during the verification, so it says nothing about wrong answers.
+
+### What stands in the way now
+
+1. **The backlog after a failover.** The target of 5 s is missed on every host, with 5.1 to 7.0 s. The shard answered again after 2.1 s: 1.1 s for the election and the choice of a successor, and the whole grace period, at whose end 2,386 sessions had not attached.
+   Then the successor, with 25% steal, got 19,000 lookups a second and 71,000 to 75,000 packets, and needed 7 s to catch up. Its predecessor had 4,900 lookups a second at 6,000 operations. Probably 3,000 mounts fetch again the upper directories whose leases ended with the term.
+   Leases that survive a failover, or one request for a whole path, would cut that. Neither is built.
+2. **A planned return to a restarted node costs as much as a failover at that rate.** It used the whole grace period, with 1,650 sessions not attached, against 0.3 to 0.8 s for most transfers between nodes that had not restarted. Probably all mounts must connect first.
+3. **Placement sets the rate.** The same tree put 45, 27 and 40% of its files on one shard in three runs, and five or more of twelve shards got under 2% each. Only the run with 27% held a rate.
+4. **Scans of `/proc`.** The mounts' worker threads, which run them, still take 14% of a client host's time, and the mounts' loops 11%.
+
+A wrong guess was that the reply cache would lower these costs: a mount with two calls a second has little to cache. The bursts were not repeated.
+
 ## Library clients, with split directories
 
 ce8a885b with both triggers on, 3,000 clients on the 24 client hosts, 1 million imported files, steps of 5 s. No call failed, and no answer was wrong. The restore of 200,000 small files ended within the first three steps.
@@ -166,3 +224,6 @@ ce8a885b with both triggers on, 3,000 clients on the 24 client hosts, 1 million 
 Twice the nodes serve 1.6 times as much in Zipf directories and 2.0 times in one. The target of 200,000 is missed, and no step kept its p99 under 250 ms, as 0.2.0 did at 50,000 on other machines with 8 cores.
 Hosts with 25 to 60% steal led several shards in every step, and a split directory waits for the slowest of them. At saturation the clients' hosts had 6.2 to 7.4 packets for each operation, and the busiest
 node 58,000 to 67,000 a second. Slow commits add load: `Resolve` requests rose to 44,000 a second in the overloaded directory.
+
+At 3b5f38e9, on the fifth run's machines with 12 nodes, no call failed and no answer was wrong. Zipf directories served at most 53,100 a second, and 46,600 when offered 200,000, while one metadata host had 28% steal.
+One directory served 66,300, at 156 / 2,047 ms. Its first step, at 15,000 a second, had a call of 18 s; why is not known. At saturation the clients' hosts had 6.1 and 6.3 packets for each operation.
