@@ -15,3 +15,6 @@
 **Not covered.** A holder's query can still report such a lock of a hidden caller (`bug-closed-lock-is-reported.md`). Another mount waits only 200 ms for a lock that ends with `munmap`. A hidden caller still inherits locks if the read-ahead takes over 10 s.
 
 **Tests.** `test_lock_owners.py`.
+
+**A `flock` after `munmap` gave `EAGAIN`** once, in a run of the whole suite; 48 repeats at a load average of 760 did not. After the holder's last read, the mount gave the kernel 100 ms for the `RELEASE`, which includes
+the reply to that read. It now gives 1 s if the reads have taken over 50 ms. The cause is from reading, and no test fails without the change.

@@ -226,3 +226,9 @@ probe takes it ahead of a waiter that is being woken. That fast probe ended the 
 
 A fast probe of a draining rename lock now counts only once no request begins during two more, for at most 0.5 s. Runs with a second round: 7 of 25 before, 0 of 32 after.
 Extending the drain by a fixed time was the alternative, but it would fail the calls that follow the queue. The locks of directories can be overtaken too; I saw no such run there.
+
+## The path walk counts toward a waiter's age
+
+An untraceable `open(O_CREAT)` behind 150 synchronous writers exceeded 30 s in one run of the whole suite, and the holders were still failing after 29 s. Its log did not show why. Sixteen repeats took
+27.0 to 28.0 s with their setup, and none failed. The 21 s began at the walk's last reply, and the test's shard runs for 2 ms in 400, so a starved walk is a probable cause. The age now includes the walk, and seven repeats took
+23.8 to 26.7 s; an eighth did not have to wait. **That the walk was the cause is not shown.**

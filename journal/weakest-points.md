@@ -15,6 +15,7 @@ All are from reading, unless the row says otherwise.
 | The change log orders two shards' records by their clocks, and has no record of a cross-shard change that was planned before `register` enabled it. It has not run on a full metadata disk | `change-log.md` |
 | A takeover restarts a waiting read's `restore_timeout`, and an `hsm cancel` during the pause can miss that read. Observed: a pause of 2.1 s with a million directories, on a loaded machine | `takeover.md` |
 | `chmod` of one split directory to 160 different modes at once queues for up to 6.6 s (observed). Nothing checks the hashes of the archive digests against the records | `inventories.md` |
+| Observed once each at a load average of several hundred: a `chmod` of a cached name, and another process's `fchmod`, behind one large write took over 30 s. Ten repeats took 18 to 23 s | `inode_lock_monitor.cc` |
 | A diverged replica that leads for all of `purge_delay` still has a chunk destroyed. Removing millions of empty directories can fill the metadata disks' reserve | |
 | `firn upgrade finalize` does not see a mount that is cut off until its sessions expire. Open files count toward no pin limit. A metadata outage of over 10 s restarts running transfers | |
 | `RENAME_NOREPLACE` can give `EEXIST` for a target that another mount created after it had removed the source, if the caller gets no CPU for over 1 s between its two lookups | `lookup_guard.cc` |

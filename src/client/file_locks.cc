@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kUnlockReportDelay = 50ms;
 // How long after a close(2) and its reads the kernel may take to report that it was the last one.
 constexpr Duration kLateCloseTimeout = 100ms;
+// After slow reads, whose replies precede the report. Such a handle is rare, so a wrong guess may cost more.
+constexpr Duration kCloseAfterReadsTimeout = 1s;
 constexpr Duration kReadPollInterval = 10ms;
 
 bool IsFullUnlock(const pb::FileLock& lock) {
@@ -201,7 +203,7 @@ Task<> FileLocks::AwaitClose(FileHandle handle, std::weak_ptr<void> reads, std::
     }
     co_await close_ended_.Wait(GetNow() + kReadPollInterval);
   }
-  const TimePoint deadline = GetNow() + kLateCloseTimeout;
+  const TimePoint deadline = GetNow() + (report.GetTaskCount() != 0 ? kCloseAfterReadsTimeout : kLateCloseTimeout);
   while (HasHandle(handle) && co_await close_ended_.Wait(deadline)) continue;
   awaited_closes_.erase(number);
   close_ended_.NotifyAll();

@@ -24,7 +24,7 @@ constexpr Duration kMinClusterWait = 20ms;
 // Not all programs repeat a short write, so the holders are disturbed as late as the waiter's own request allows.
 constexpr Duration kUrgentWait = 13s;
 constexpr Duration kMaxWait = 16s;
-// Applies while the holders' requests succeed. The call's path walk, the drain of the queue and its own request follow.
+// Applies while the holders' requests succeed. The drain of the queue and the call's own request follow.
 constexpr Duration kMaxWaitWithProgress = 21s;
 // The holders in front of an overdue waiter share this time.
 constexpr Duration kMaxDrainDuration = 2s;
@@ -154,7 +154,8 @@ Task<> InodeLockMonitor::CheckFiles() {
 void InodeLockMonitor::UpdateContention(Fid fid, File& file) {
   using enum LockContention;
   TimePoint wait_start = file.directory_wait_start;
-  for (const auto& [thread, waiter] : file.waiters) wait_start = std::min(wait_start, waiter.start_time);
+  for (const auto& [thread, waiter] : file.waiters)
+    wait_start = std::min(wait_start, waiter.start_time - waiter.walk_duration);
   const Duration wait = GetNow() - std::min(GetNow(), wait_start);
   const bool blocks_directory = file.directory_wait_start <= GetNow() - kUrgentWait;
   const bool has_progress = GetNow() - file.progress_time < (blocks_directory ? kMaxProgressInterval : kRequestTimeout);
@@ -273,6 +274,8 @@ void InodeLockMonitor::UpdateWaiters(Fid fid, File& file, std::span<const Blocke
     if (waiter.call == call && (record == nullptr || record->reply_time <= waiter.start_time))
       start_time = waiter.start_time;
     waiter = {call, start_time};
+    if (has_lookup && is_path_call && start_time == record->reply_time)
+      waiter.walk_duration = start_time - std::min(start_time, record->path_walk.GetStartTime());
     if (!has_lookup || !(call.LocksParent() || call.IsUnknown())) continue;
     for (const CallRecord::LookupResult* lookup : std::span(lookups).first(has_two_names ? 2 : 1)) {
       const Node parent = lookup->key.first;

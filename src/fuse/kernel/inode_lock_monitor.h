@@ -75,7 +75,8 @@ class InodeLockMonitor {
   struct Waiter {
     SystemCall call;
     TimePoint start_time;
-    int miss_count = 0;  // The consecutive searches that have not found it blocked.
+    Duration walk_duration{};  // Of the path walk that has ended at start_time.
+    int miss_count = 0;        // The consecutive searches that have not found it blocked.
   };
   struct File {
     absl::InlinedVector<TimePoint, 2> request_start_times;
