@@ -9,6 +9,7 @@ import pytest
 
 from support.disk_faults import flip_bit
 from support.files import KIB, MIB, assert_tree_content, create_tree
+from support.recovery import read_cluster_status
 from support.waiting import wait_until
 
 # The content of such a file is stored in the shard.
@@ -79,6 +80,11 @@ def test_corrupt_leader_sends_no_checkpoint(cluster, paths):
     node = wait_until(lambda: (process := cluster.get_process("meta-0")).pid is None and process, "exit of meta-0")
     cluster.wipe(node)
     cluster.start(node)
-    wait_until(lambda: all(r.get("current") for r in cluster.get_status()["shards"][0]["replicas"]), "current replicas")
+
+    def are_replicas_current():
+        """Two of three replicas are empty, so a mount cannot answer until one has its checkpoint."""
+        return all(replica.get("current") for replica in read_cluster_status(cluster)["shards"][0]["replicas"])
+
+    wait_until(are_replicas_current, "current replicas")
     cluster.kill(cluster.get_process("meta-1"))
     assert_tree_content(cluster.mounts[1], paths[::20], FILE_SIZE)
