@@ -604,7 +604,7 @@ All ran on one machine that other work kept at a load average of 60 to 480.
 | Check | Commit | Size | Result |
 | --- | --- | --- | --- |
 | Audit, seed 3109 | 4a61dcd | 60 min, 5,134,041 calls, 345 faults | 2 violations of A3: a release gave `EAGAIN` beside a paused or cut-off metadata leader. The mount that was never restarted kept 54 to 56 MiB |
-| Simulator, seeds from 7,000,000 | 4a61dcd | 20,000 seeds | 4 failed. 7006400: a late commit after an isolation of 130 ms. 7010911: `bug-change-lowers-ctime.md`. 7013969: the checker's search did not end. 7017111: see `weakest-points.md` |
+| Simulator, seeds from 7,000,000 | 4a61dcd | 20,000 seeds | 4 failed. 7006400: a late commit after an isolation of 130 ms. 7010911: `bugs/change-lowers-ctime.md`. 7013969: the checker's search did not end. 7017111: see `weakest-points.md` |
 | A model's independent record of clients' calls | 4a61dcd to 68476da | 431,352 calls, 142 faults | No violation of consistency. One rename took 10.6 s across consecutive faults |
 | The same, by another model | 11d5863 to ffe56c5 | 883,000 calls | No loss, stale read or exceeded bound. Four immediate `EAGAIN` on a mount that had been cut off were not analysed |
 | The same | fabb571 | 102,542 calls, 28 faults | No violation |

@@ -81,5 +81,5 @@ with `ESTALE`, but after a failed revalidation the kernel only looks the name up
 program, when the kernel's one retry had been used already. Now a target that the caller's paths identify is reported as absent,
 and the shards decide. `ESTALE` remains for a directory, and for a first attempt whose two names are equal.
 
-The caller is inspected only if its previous lookup found the same inode, or a name that has no lease now (at first: that lost it within 10 ms; see `bug-noreplace-after-a-delay.md`). That search
+The caller is inspected only if its previous lookup found the same inode, or a name that has no lease now (at first: that lost it within 10 ms; see `bugs/noreplace-after-a-delay.md`). That search
 also found that any retry made its names look cached for 100 ms, which cost the next rename of them its own retry.

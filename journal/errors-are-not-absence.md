@@ -7,7 +7,7 @@ retired an intact object. A start on a bare mount point did the same. Separately
 volume: after 51 s in a small cluster and, calculated for 1.5 billion files, after about 7 days. `safe-to-stop` meanwhile accepted the other node.
 
 **Cause.** A copy had two states, good and bad, and every failure chose the second. `ENOENT` from a bare mount point is also
-indistinguishable from that of a removed file. The earlier fix for a volume that cannot be opened (`bug-unopenable-volume.md`) had made it worse on purpose.
+indistinguishable from that of a removed file. The earlier fix for a volume that cannot be opened (`bugs/unopenable-volume.md`) had made it worse on purpose.
 
 ## Decisions
 

@@ -16,7 +16,7 @@ span mounts, survive a failover, end with their holder and carry cache coherence
 Only the second was built. Under the lock a writer commits a log entry anyway, so soft state could save two of three.
 
 Waiting is separate from taking: a long poll that changes nothing and can be cancelled at any time, then the mutation,
-which is never abandoned. So a signal cannot leave a lock whose state is unknown; see [bug-interrupted-lock.md](bug-interrupted-lock.md). Waking all waiters would cost a log
+which is never abandoned. So a signal cannot leave a lock whose state is unknown; see [bugs/interrupted-lock.md](bugs/interrupted-lock.md). Waking all waiters would cost a log
 entry for each of them at each release, so the leader gives one a *turn* of 100 ms. The unit test holds 100 contending
 workers to five mutations each.
 
@@ -64,7 +64,7 @@ Three details came from following SQLite's steps. Two mounts can both take the l
 the file, so the first lock *after* a mapping decides, and the loser gets `ENOLCK`: it holds a lock, and waiting could
 deadlock. The last connection checkpoints at close without any lock on the index, so a refusal drops the mount's pages.
 And SQLite closes the index before the log, whose writes are still buffered under `synchronous=normal`, so the last
-unlock of a mapped file first committed all of the mount's writes. [Recalls have replaced that](bug-lost-writeback-errors.md).
+unlock of a mapped file first committed all of the mount's writes. [Recalls have replaced that](bugs/lost-writeback-errors.md).
 
 ### A mapping made after the lock
 
@@ -85,7 +85,7 @@ changes a page without a fill: cached writes, holes and earlier writebacks. Othe
 Each differing run is an extent, and changing every eighth byte of 40 MiB would make 5 million. So a writeback with over
 64 runs takes a lock of its own, which excludes other mounts' writers as a mapping's does, merges the runs into the file's
 content and writes one range. That test takes 1.9 s, against 1.3 s with whole pages (one run each, on a loaded machine). If
-another mount holds an exclusive lock, the runs are written one by one. [A version check has replaced that lock](bug-late-writebacks.md).
+another mount holds an exclusive lock, the runs are written one by one. [A version check has replaced that lock](bugs/late-writebacks.md).
 
 ## Bugs that tests found
 

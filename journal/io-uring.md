@@ -25,7 +25,7 @@ it now checks every repeated write, and limits only the checks of reads to one a
 
 ## A write after a seek back
 
-On a kernel with this defect (`bug-io-uring-retry-never-comes.md`), after an io_uring write at offset -1, `lseek(0)` and `write` give `EINVAL`. No fix was found, for these reasons from the kernel's source:
+On a kernel with this defect (`bugs/io-uring-retry-never-comes.md`), after an io_uring write at offset -1, `lseek(0)` and `write` give `EINVAL`. No fix was found, for these reasons from the kernel's source:
 
 - `fuse_direct_write_iter` passes an asynchronous request to `fuse_direct_IO`, which advances only a copy of the position. No reply changes that.
 - `lseek` with `SEEK_SET` sends no request, and here it changes the position from 0 to 0. So the request and all that `/proc` shows are

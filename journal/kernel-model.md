@@ -24,7 +24,7 @@ The first runs were not reproducible: six tables of the mount were iterated in t
 - A `stat` whose reply has another size waits for an extending write, and returns that size. The model takes the inode's lock for that wait; which lock Linux
   takes was not determined.
 
-The cached size that `bug-stat-beside-truncation.md` reports for a `stat` beside a truncation did not show in this test, so the model returns the reply's.
+The cached size that `bugs/stat-beside-truncation.md` reports for a `stat` beside a truncation did not show in this test, so the model returns the reply's.
 
 ## What it found
 
@@ -67,10 +67,10 @@ old mtime. The mount now remembers such an invalidation for 30 s, and repeats it
 
 | Removed fix | First failing seed | It shows as |
 | --- | --- | --- |
-| Following late replies (`bug-late-replies.md`) | 159 | A stale name |
-| Raising the kernel's size (`bug-outdated-kernel-size.md`) | 13 | `sendfile` ends early |
-| Dropping pages at a revocation (`bug-stale-pages.md`) | 22 | Stale bytes |
-| `LookupGuard` (`bug-equal-renames.md`) | 3 | A `rename` gives `ESTALE` |
+| Following late replies (`bugs/late-replies.md`) | 159 | A stale name |
+| Raising the kernel's size (`bugs/outdated-kernel-size.md`) | 13 | `sendfile` ends early |
+| Dropping pages at a revocation (`bugs/stale-pages.md`) | 22 | Stale bytes |
+| `LookupGuard` (`bugs/equal-renames.md`) | 3 | A `rename` gives `ESTALE` |
 | Invalidating attributes | 1 | A stale mode |
 | Draining lock queues | 66 | A `rename` of over 30 s |
 

@@ -39,7 +39,7 @@ instead of starting another.
 
 ## Result
 
-`tests/system/test_page_faults.py` has each blocking case above, with two waiting mappings of the file and the archive
+`tests/system/restores/test_page_faults.py` has each blocking case above, with two waiting mappings of the file and the archive
 paused: every call returns within the test's 2 s, and the mappings then read the right bytes. Sixteen threads of an
 unprivileged user wait together. git merges, repacks and clones a fully released repository.
 

@@ -9,7 +9,7 @@
 | A write to a full tier holds its file's lock for 8 s | It is no cycle, because freeing space needs no kernel lock. Unlinks now bypass that lock: the slowest call beside such writers took 1.2 s |
 | A cached write beside a held page fill, a cycle that split appends | The reproductions now show no split append. The wait still goes against the lock order, and so is one of the try-locks in `docs/locking.md` |
 
-The repeated transfers of a replica and the repack that never ran were real: see `bug-checkpoint-repeats.md` and `bug-full-node-never-repacks.md`.
+The repeated transfers of a replica and the repack that never ran were real: see `bugs/checkpoint-repeats.md` and `bugs/full-node-never-repacks.md`.
 
 The lease test in `test_many_clients.py` failed its precondition under load, because clients that count as slow get no leases. It now repeats the opens of the
 live files until the leases exist. Its limits are unchanged.

@@ -48,7 +48,7 @@ io_uring was not tried: many containers forbid it, and a synchronous direct writ
 
 | Change | Load | Create p50, without and with | CPU time | Kept |
 | --- | --- | --- | --- | --- |
-| No reply waits for its storage witness (`bug-unwitnessed-changes.md`) | Mounts | The wait was 164 on average, on another machine | | Yes |
+| No reply waits for its storage witness (`bugs/unwitnessed-changes.md`) | Mounts | The wait was 164 on average, on another machine | | Yes |
 | The log's thread sends the acknowledgement, and wakes a leader only if its write completes a majority | 15,000/s, asleep | 1,243, 1,268; 1,195, 1,294 | 357, 354; 331, 344 | Yes |
 | | 30,000/s, polling | 788; 837 | | |
 | The third replica gets a batch every 2 ms | 15,000/s, asleep | 1,195, 1,294; 1,243, 1,268 | 331, 344; 312, 320 | **No** |

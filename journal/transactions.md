@@ -21,7 +21,7 @@ decision, and a later leader has applied all of it, so "not running here and no 
 log knows whether an earlier attempt won, so even validation errors are log entries.
 
 **Order of the move lock.** It lives on shard 1 as an intent of its own, taken before anything else. The walk to the root
-then reads parent pointers that no one can change. For a lock that is held for over 2 s, see `bug-dead-shard-holds-move-lock.md`.
+then reads parent pointers that no one can change. For a lock that is held for over 2 s, see `bugs/dead-shard-holds-move-lock.md`.
 
 ## One round for files
 

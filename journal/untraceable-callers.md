@@ -4,7 +4,7 @@
 
 A request from outside the mount's PID namespace has thread id 0. The mount had a second implementation for those callers: tables by
 name instead of by thread, page fills that waited with a locked page, probe files for capabilities, and about 70 branches. It gave 8 known
-wrong answers, and each fix added an inference (`bug-hidden-*.md`).
+wrong answers, and each fix added an inference (`bugs/hidden-*.md`).
 
 A mount that sees thread ids but may not read `/proc/PID/syscall` (no `CAP_SYS_PTRACE`, or Yama's scope 3) took neither implementation's
 precautions. Disjoint `pwrite` calls of two such mounts gave `ESTALE` in 10 of 10 rounds, and a page fault on a released file gave SIGBUS.
@@ -36,7 +36,7 @@ Two unidentified writes at one size send the same requests for `echo >file` as f
 
 - The test at the start was a read of `/proc/1/syscall`. That also fails where only process 1 is protected, which would have cost each open for
   writing a read of `/proc`. The mount now reads a child of its own, and asks about single callers only if that fails or it lacks the capability.
-- `WaitBeforeCachedRead` looked like part of the second implementation, but io_uring needs it too (`bug-read-of-file-released-in-pause.md`).
+- `WaitBeforeCachedRead` looked like part of the second implementation, but io_uring needs it too (`bugs/read-of-file-released-in-pause.md`).
 - Running the former tests of thread 0 on untraceable callers found three `ESTALE` errors that the tables by name had covered: a rename over a
   moving directory, an open on a slow link whose permission check outlasted the retry's handle, and a read whose resize took over 100 ms.
 

@@ -1,6 +1,6 @@
 # Where the system stands
 
-2027-01-10. The README's known issues list each open fault that has a test. Each `bug-*.md` here has one fix. The figures in
+2027-01-10. The README's known issues list each open fault that has a test. Each `bugs/*.md` here has one fix. The figures in
 `docs/performance.md` are from 0.2.0 except for the main job, and `audit.md` has every audit run.
 
 ## Faults without a test
@@ -21,36 +21,36 @@ All are from reading, unless the row says otherwise.
 | `RENAME_NOREPLACE` can give `EEXIST` for a target that another mount created after it had removed the source, if the caller gets no CPU for over 1 s between its two lookups | `lookup_guard.cc` |
 | Observed: `firn fsck` failed for a minute after the removal of a node whose imported volume had been retired (once; four later attempts did not reproduce it) | |
 | Observed: beside idle drives, a reader waited 14 s behind a large rebuild. One reader can preempt an archive until it gives way to nobody. Restarting all servers after a power cut took up to 62 s at a load average of 100 | |
-| A `stat` is outdated if it and another mount's change both fit between the permission check of a `truncate` and its request, and no truncation has preceded that one | `bug-stat-beside-truncation.md` |
-| In a cold start beside a dead mount, a change that was in flight still gives `ETIMEDOUT` after 10 s | `bug-cold-start-fails-waiting-calls.md` |
-| A restore's report cannot name files that were created after the backup and never archived | `bug-adopted-name-conflicts.md` |
+| A `stat` is outdated if it and another mount's change both fit between the permission check of a `truncate` and its request, and no truncation has preceded that one | `bugs/stat-beside-truncation.md` |
+| In a cold start beside a dead mount, a change that was in flight still gives `ETIMEDOUT` after 10 s | `bugs/cold-start-fails-waiting-calls.md` |
+| A restore's report cannot name files that were created after the backup and never archived | `bugs/adopted-name-conflicts.md` |
 | Observed twice in about 35 runs on an overloaded machine, before the drain had a bound: another process's `link` behind 150 synchronous writers took over 30 s. Not reproduced since. A waiter that is runnable without a CPU for 0.5 s loses its age | `lock-queues.md` |
 | A detached or covered mount gives `EIO` for a shortened file if it is read-only or the caller is untraceable | `docs/mount.md` |
 | Of a 32-bit program's calls the mount recognizes only `lseek` and `ftruncate`, and only on x86 | |
 | A queued restore ignores a rejected copy whose node returns on its right disk. An archive node that cannot sync its catalog blocks all purges. A mount without data nodes keeps an exited holder's lock | |
-| Observed in an hour's audit of 3a323a2, and not analysed: `fstat` of a directory showed its own mount's `chmod` instead of another mount's concurrent one. A write to a file that still had its name gave `ESTALE`. So did an `open` of a name that was being replaced; `bug-retry-not-recognized.md` has two probable causes, both fixed. Five releases gave `EAGAIN` at one moment, perhaps by `bug-dead-session-across-failovers.md`. The first three did not recur in 557,735 calls under 30 faults. The memory of two metadata nodes, the archive nodes' threads and the number of directories grew beyond the audit's limits | `audit.md` |
+| Observed in an hour's audit of 3a323a2, and not analysed: `fstat` of a directory showed its own mount's `chmod` instead of another mount's concurrent one. A write to a file that still had its name gave `ESTALE`. So did an `open` of a name that was being replaced; `bugs/retry-not-recognized.md` has two probable causes, both fixed. Five releases gave `EAGAIN` at one moment, perhaps by `bugs/dead-session-across-failovers.md`. The first three did not recur in 557,735 calls under 30 faults. The memory of two metadata nodes, the archive nodes' threads and the number of directories grew beyond the audit's limits | `audit.md` |
 | Observed at full size, in one run each at a load average of 100: `rm -rf` of 200,000 files exceeded its test's 1,500 s; a failover under 3,000 clients failed 1,517 calls; `test_unlinked_files_leave_no_leases_and_no_memory` reached too few leases | |
 | An untraceable caller's `RWF_APPEND` is missed if a `stat` corrects the kernel's size just after the write has begun | |
-| Tests that failed on an overloaded machine, without a known cause: `test_calls_on_names_end_behind_each_holder_in_an_outage` and `test_writes_that_let_a_waiter_pass_are_stored_once`, in which queued appends got `ETIMEDOUT`. The `mkdir` case of `test_permission_checks_under_a_lock_count_toward_its_queue` failed twice, and then passed 25 runs at load averages of 50 to 200; `bug-starved-holder-hides-queue.md` has a likely cause | |
+| Tests that failed on an overloaded machine, without a known cause: `test_calls_on_names_end_behind_each_holder_in_an_outage` and `test_writes_that_let_a_waiter_pass_are_stored_once`, in which queued appends got `ETIMEDOUT`. The `mkdir` case of `test_permission_checks_under_a_lock_count_toward_its_queue` failed twice, and then passed 25 runs at load averages of 50 to 200; `bugs/starved-holder-hides-queue.md` has a likely cause | |
 | A `chmod` behind five or more `fsync` calls that wait for another mount's buffer gives `EAGAIN`. A writer that is paused for 1.4 s beside such a call gets `ETIMEDOUT` at its close (observed) | |
 | A shard accepts the id of a removed chunk; only the client prevents such a commit. A file that is relinked constantly may never finish its project review | |
 | The `open` after a create can still fail for a squashed root. A cross-shard `unlink` returns before its quota is freed | |
 | Cached names after a suspension, `munmap` before Linux 6.16, and one fault near saturation could not be tested | `unsettled-reports.md` |
 | A wiped metadata node took 67 to 204 s to catch up beside bulk work (observed at a load average of 200) | |
-| A restore of a 0.2.0 backup deletes again what 0.2.0 undeleted after it. A restore adds a missing location without regard to failure domains, and nothing separates two copies that are in one. A drain onto too small nodes may wait without a message. An interrupted import may leave a private directory at 0755 | `bug-archive-copies-in-one-domain.md` |
-| In an outage, a truncation can exceed 30 s if its dirty pages exceed the write buffer. | `bug-kernel-drops-dirty-pages.md` |
+| A restore of a 0.2.0 backup deletes again what 0.2.0 undeleted after it. A restore adds a missing location without regard to failure domains, and nothing separates two copies that are in one. A drain onto too small nodes may wait without a message. An interrupted import may leave a private directory at 0755 | `bugs/archive-copies-in-one-domain.md` |
+| In an outage, a truncation can exceed 30 s if its dirty pages exceed the write buffer. | `bugs/kernel-drops-dirty-pages.md` |
 | A checkpoint repeats if its shard logs over 32 times `raft_retained_bytes` meanwhile. A storage node does not start if it cannot list a directory | `recorded-waits.md` |
 | Beside an unreplayed segment, a reader with an outdated layout may time out. A crash while spare log segments are cleared may bring back a deleted replica | |
 | A detached or covered mount leaks its path at exit, which LeakSanitizer may report | |
-| The test of caller inspection skips itself if calls are slow. The test of a killed mount also passes without the process that aborts its connection | `bug-killed-mount-never-exits.md` |
+| The test of caller inspection skips itself if calls are slow. The test of a killed mount also passes without the process that aborts its connection | `bugs/killed-mount-never-exits.md` |
 | A running restore's chunks are not repaired. A stub's new copy gets no name if the search of its directory takes over 2 s | |
 | Mappings and `sendfile` can show old bytes for a moment if their own mount is slow or busy with the file. A reader that gets no CPU between taking a page and reading the size can copy padding | `page-cache.md` |
 | `st_blocks` is too high while the count of one call's removed extents takes over 2 s, which needs millions of them | `docs/storage.md` |
-| A rollback of one shard that undoes the `chmod` of a directory opens what was written below it on other shards. No record survives, so no fix is possible | `bug-partial-rollback.md` |
+| A rollback of one shard that undoes the `chmod` of a directory opens what was written below it on other shards. No record survives, so no fix is possible | `bugs/partial-rollback.md` |
 | An undelete that no archive node has recorded is undone by a restore, with a warning. A name hint is outdated if another mount renamed an open empty or released file in a directory on another shard | `recovery-acceptance.md` |
 | Three replicas that all lack records give no checkpoint and no backup, and no command repairs them | `key_value_store.md` |
 | A restore reserves only the released bytes but stores each chunk that has one, so really full data disks can refuse it. A reader can wait two claim timeouts too long behind a bulk sweep | `hsm-scheduling.md` |
-| A file that an earlier version stored with over 32 names can leave its project until the review has run. fsck does not compare projects | `bug-hard-links-project-usage.md` |
+| A file that an earlier version stored with over 32 names can leave its project until the review has run. fsck does not compare projects | `bugs/hard-links-project-usage.md` |
 | A killed sole writer delays each open for writing by 2 s | |
 | A client machine with half of the bandwidth that it needs had failed calls (observed on 0.2.0) | `docs/scale.md` |
 

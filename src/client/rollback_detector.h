@@ -7,7 +7,7 @@
 namespace firn {
 
 // Detects that a metadata recovery or an accepted rollback has dropped writes that this client had committed to one
-// file. See journal/bug-writer-misses-restore.md.
+// file. See journal/bugs/writer-misses-restore.md.
 class RollbackDetector {
  public:
   // For the response to a commit.

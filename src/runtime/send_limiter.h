@@ -8,7 +8,7 @@ namespace firn {
 
 // Limits the unacknowledged bytes of one TCP connection, so that together with the host's other limited connections it
 // queues about 100 ms of data on a slow link. TCP alone fills that queue until it drops packets, and a shard takes a
-// client whose polls are 1 s late for a faulty one. Does no I/O. See journal/bug-stat-fails-healthy-writer.md.
+// client whose polls are 1 s late for a faulty one. Does no I/O. See journal/bugs/stat-fails-healthy-writer.md.
 class SendLimiter {
  public:
   struct TcpState {

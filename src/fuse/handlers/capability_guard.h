@@ -9,7 +9,7 @@ namespace firn {
 
 // Only uid 0 is privileged, but the kernel lets any thread with CAP_DAC_READ_SEARCH or CAP_DAC_OVERRIDE search a
 // directory, and sends no request if the next name is cached. So this refuses such a thread's requests for everything
-// below a directory that it may not search. See journal/bug-capability-passes-private-directory.md.
+// below a directory that it may not search. See journal/bugs/capability-passes-private-directory.md.
 class CapabilityGuard {
  public:
   // With `root_squash`, the kernel caches no name in such a directory.

@@ -19,7 +19,7 @@ namespace firn {
 //
 // A file is stalled while one of its requests, or the probe of its lock, has waited for a second. Only then does the
 // monitor look for waiters among the file's own callers, and after 8 s among all threads. The LockContention of the
-// holders rises with the longest wait. See journal/bug-calls-behind-file-locks.md.
+// holders rises with the longest wait. See journal/bugs/calls-behind-file-locks.md.
 class InodeLockMonitor {
  public:
   InodeLockMonitor(Client& client, const NodeTable& nodes, KernelNotifier& notifier, KernelCache& kernel_cache,

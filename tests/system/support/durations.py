@@ -2,6 +2,7 @@
 
 import collections
 import os
+import re
 from pathlib import Path
 
 # The rows of a `--durations-file` that took long. Only the order of the tests depends on it.
@@ -10,7 +11,7 @@ LONG_TESTS_PATH = Path(__file__).parents[1] / "long_tests.tsv"
 
 def get_test_name(node_id):
     """Removes the directory, and the suffix with which xdist names the test's group."""
-    return node_id.removeprefix("tests/system/").rsplit("@", 1)[0]
+    return re.sub(r"^tests/system/\w+/", "", node_id).rsplit("@", 1)[0]
 
 
 def get_own_cpu_seconds():

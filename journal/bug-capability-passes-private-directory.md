@@ -1,30 +1,0 @@
-# A capability let another user through a private directory
-
-**Symptom.** A user other than root with `CAP_DAC_READ_SEARCH` or `CAP_DAC_OVERRIDE` read `private/public/file` while the kernel had `public` cached, and got `EACCES` otherwise.
-
-**What is promised.** S1 gives users only what modes and ACLs allow, and the manual says that only uid 0 is privileged. 0.3.0 cached no name in a directory that some user may not search, so it always
-refused. So does a mount with `root_squash`. Such a user can usually read `client.key` too, so this guards against a backup agent or an indexer, and not against an attacker.
-
-**Cause.** `generic_permission` applies the capability, and a cached name sends no request.
-
-| Option | Outcome |
-| --- | --- |
-| Honor the capability everywhere, as a local disk does | Consistent, but an upgrade would give those users every file, against the manual |
-| Cache no name in a private directory | 11.5 instead of 7.1 requests for each operation of every user (`path-walks.md`) |
-| Fail the read of the directory's ACL with another error than `EACCES`, which no capability overrides | The kernel reads no ACL if the mode has no group bits |
-| Give the directory an unmapped group, for which no capability applies | It stops root too, and all changes in the directory |
-| Fail the thread's next request with `ESTALE`, so that the kernel looks up the whole path | `cd private/public && cat file` passes: `chdir` sends no request, and the retry starts below |
-| Refuse the thread's requests below any directory that it may not search | Chosen. The result does not depend on the cache |
-
-`CapabilityGuard` follows the locations in `NodeTable` to the root, with the attributes that the kernel was last given. It allows what the capability cannot have caused: a directory whose owner or group is
-not mapped in the thread's user namespace, as in a rootless container, and one above a bind mount or the root of the thread. It cannot tell how a working directory was entered, so it refuses that too,
-although 0.3.0 allowed it, and although the same user is allowed without the capability.
-
-The first version refused two more calls wrongly. In a chroot, `mountinfo` lists no mount that contains the root, so every file gave `EACCES`. And a file was judged by its last cached name, so
-for 30 s it stayed refused under another link or a new name. The thread's own lookup of the file now takes precedence.
-
-**Left.** `stat`, `access`, `chdir`, `O_PATH` and a watch of a cached name can send no request. With `--cache-file-names`, a file's directory is known only for the last 16,384 cached names.
-
-**Cost.** One `capget` in each lookup, open and removal by a user other than root. `/proc` is read only for a thread that has a capability. Not timed.
-
-**Tests.** `test_kernel_permissions.py`.

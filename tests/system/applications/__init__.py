@@ -1,0 +1,1 @@
+"""Programs give the same results as on a local disk."""

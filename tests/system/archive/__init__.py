@@ -1,0 +1,1 @@
+"""Only verified copies allow a release, and only a durable unlink a purge (H1, H5)."""

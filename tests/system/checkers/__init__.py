@@ -1,0 +1,1 @@
+"""The audit, the benchmark, the simulator and the models notice faults."""

@@ -1,0 +1,1 @@
+"""The commands do what the manual says."""

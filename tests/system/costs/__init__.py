@@ -1,0 +1,1 @@
+"""Calls cost a bounded number of requests, also with thousands of clients."""

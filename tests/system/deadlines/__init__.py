@@ -1,0 +1,1 @@
+"""Every call on names returns within 30 s (A1)."""

@@ -1,0 +1,1 @@
+"""A file lock excludes holders on all mounts (D3)."""

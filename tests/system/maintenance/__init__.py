@@ -1,0 +1,1 @@
+"""Nodes and disks are added, drained and replaced under load."""

@@ -1,0 +1,1 @@
+"""Shared mappings are coherent, and their stores are kept (D1)."""

@@ -1,0 +1,1 @@
+"""Calls on names are linearizable and survive (N1, N2)."""

@@ -1,0 +1,1 @@
+"""Users get only what the mode bits and ACLs allow (S1)."""

@@ -1,0 +1,1 @@
+"""Wrong metadata deletes nothing, and a backup gives the files back (H6, H8)."""

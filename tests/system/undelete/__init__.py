@@ -1,0 +1,1 @@
+"""An undelete gives the deleted content, and replaces no name (H7)."""

@@ -1,0 +1,1 @@
+"""Stored data opens whole, and an upgrade ends no job."""

@@ -1,0 +1,1 @@
+"""Writes and appends are stored once, whole and in order (D1, D2)."""
