@@ -42,3 +42,84 @@ each round trip and volume. It gave no measurable gain: 11,700 to 14,300 a secon
 
 Not tried: `PutInode` reads the inode a second time (7% of the samples); the leader reads each changed action again
 instead of taking it from the entry's effects; the temporary file record repeats what the action record says.
+
+## What users see of requests in 0.4.0
+
+### Requests
+
+| Request | Who may make it | Does nothing if | Is refused if |
+| --- | --- | --- | --- |
+| archive | The owner, root, or a user with write access | The current content is archived, unless the file is resident and has lost all copies | The file has the flag `noarchive` |
+| release | The same | The file is released | The file is open or staged, has the flag `norelease`, or lacks a verified copy of its current content |
+| restore | A user with read access | The file is resident or empty | |
+| cancel | As for archive, or the only user who has requested the restore | The file has no request | |
+
+A request survives crashes, and changes no name, mtime or ctime. A second request for a file joins the first. A failed
+attempt is retried; `firn hsm state` shows the error of a request that has failed in the end.
+
+Files stay usable while their requests run:
+
+| During | A user | Result |
+| --- | --- | --- |
+| a restore | renames or links the file, or changes its attributes | The restore goes on |
+| a restore | removes its last name, or renames another file over it | The restore is cancelled, and readers get `ESTALE` |
+| a restore | writes or truncates | The change applies at once, and the restore fills in the rest. A waiting `read` whose bytes are all overwritten returns them |
+| an archive | writes or truncates | The archive starts again, and fails with `EBUSY` the fourth time |
+
+The archive copies of a deleted file, and those of earlier versions, are purged after `purge_delay`. Until then,
+`firn undelete` brings a deleted file back. No command brings back an earlier version.
+
+### Who gets a drive
+
+Readers that wait for a file go first, then bulk restores, then archives. Users take turns, and none starves.
+`firn hsm queue MOUNT` shows the requests.
+
+So that readers cannot stall a bulk restore, they go first only on their share of the drives (`reader_drive_percent`), besides
+any idle ones. With 8 drives, mounts of 60 s and seeks of up to 30 s, a single reader waits 90 s, and the last of 16 readers
+on different volumes up to 20 minutes. If nobody stages data in bulk, set `reader_drive_percent = 100`: readers then wait
+least, but 16 of them slow a bulk restore several times. The coordinator has the exact rules.
+
+### Placement
+
+The two copies go to archive nodes in different failure domains, unless all are in one.
+A cluster with one archive node keeps one copy, so H1 needs two. Added nodes take over from full ones.
+
+| Situation | Restores | Archives | Releases |
+| --- | --- | --- | --- |
+| Only one archive node, or one domain, answers | Go on | Wait | Fail with `EAGAIN`, unless allowed |
+| Only one has space | Go on | Fail with `ENOSPC` | Go on |
+| An archive node fails its writes | Go on | Use other nodes, or fail with `EIO` | Go on |
+| One copy of a file is lost and not yet rebuilt | Go on | Go on | Fail with `EAGAIN` for that file |
+| The mount that last had the file open does not answer | Go on | Go on | Fail with `EAGAIN` for that file |
+| A mount has died around a shard's failover | Go on | Go on | Fail with `EAGAIN` on that shard for up to 30 s, because the mount may have files open |
+
+`firn hsm release` exits with 75 for `EAGAIN`: run it again later. So does `firn hsm archive` for a file that is already archived,
+if no archive node can confirm a copy of it.
+
+### Differences from Lustre HSM
+
+| Situation | Lustre | Firn |
+| --- | --- | --- |
+| A file is deleted, or renamed over, while a reader waits for its restore | The reader gets the data. | The restore is cancelled, and the reader gets `ESTALE`. |
+| Write or truncate of a released file | Restores it first. | Applies at once. The file is `released` and `dirty` until its restore. |
+| `mmap` of a released file | Waits for the restore. | Also waits, with the exceptions that the mount lists. |
+| `SEEK_DATA` on a released file | Restores it. | Counts the released ranges as data, and starts no restore. |
+| Restore of a dirty resident file | An error. | Succeeds and does nothing. |
+| Write during an archive | The archive fails. | It starts again, and fails the fourth time. |
+| A client dies with a file open for writing | The file is dirty. | It is dirty only if a write was committed. |
+| A mover stops answering | The request is cancelled after a timeout. | Another mover takes it after 6 s. |
+| The archive copy is lost | An administrator sets the flag `lost`. | There are two copies, which repair each other. With both lost, a read fails with `EIO`. |
+| Removing an archive copy | `hsm_remove`, or an option for the last unlink. | Always after the last unlink or a newer archive, once `purge_delay` has passed. There is no command. |
+| The last unlink of an open file | The copy is purged at the last close. | `purge_delay` runs from the unlink. |
+| Reads that must not block | A policy makes them fail with `ENODATA`. | `restore_timeout` makes them fail with `ETIMEDOUT`. The restore goes on. |
+| Who may make requests | Masks for user, group and others. | File permissions: read access for a restore; ownership or write access for the rest. |
+| `atime` | Updated by reads. | Updated by an open for reading too, as often as with `relatime`. |
+| Flags | Of one file. | Also of directories, whose new entries inherit them. |
+| Progress | Byte counts for each request. | Status, mover and attempt for each request; `--wait` counts files. |
+| Limit on active requests | A tunable. | The archive's drives, and the space on the fast tier. |
+| Stopping the coordinator | A tunable. | It is part of each shard and always runs. Stop the movers instead; requests stay queued. |
+
+Firn has no archive ids, no opaque request data, no rebind, no change log, no layout swap for users, and no migration of
+inodes between metadata servers.
+
+`tests/system/test_lustre_behaviours.py` tests the behaviours that the two share.

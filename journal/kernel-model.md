@@ -59,7 +59,7 @@ The lock's holder can be any call. `test_starved_caller_leaves_no_stale_name_in_
 | `ESTALE` for the next `GETATTR` of the inode, so that the kernel walks the path again | An `fstat` would return that error, and `O_PATH` sends no such request |
 
 **A late inode.** In 3 seeds a thread processed a lookup over 200 ms late, and so created the kernel's inode after its invalidation had found none. An `fstat` then showed the old mode, or a `stat` a directory's
-old mtime. The mount now remembers such an invalidation for 30 s, and repeats it at the next open of that inode or lookup in it. A call that sends neither keeps the limit that `docs/mount.md` states.
+old mtime. The mount now remembers such an invalidation for 30 s, and repeats it at the next open of that inode or lookup in it. A call that sends neither keeps the limit that `journal/mount-edge-cases.md` states.
 
 ## Planted bugs
 

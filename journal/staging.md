@@ -102,3 +102,21 @@ The effect on the main job has not been measured, and the Slurm recipe has run o
 - The first test of the race passed without the retry, too. The first request's begin got a log sync of its own, and so it finished before the others
   reached a shard. The test now delays each batch of pins.
 - The model allowed a dead mount's request 25 s. A new leader restarts the timeout, and the leadership returns to its preferred node 30 s after a fault.
+
+## The exact rules in 0.4.0
+
+- **All or nothing.** If a path fails, or the files exceed a limit on pins, nothing is pinned or restored. A file that the
+  user has pinned already needs no further space. Of concurrent requests that fit only one at a time, one succeeds.
+- **An interrupted `create` leaves nothing,** also during `--wait`. If its mount dies or is taken over, the request either exists whole or its pins end after about 15 s, which a failover of the first shard restarts.
+  So after exit status 75, ask `firn stage status`.
+- **Independent.** Releasing one request, its expiry and `firn hsm unpin` leave the pins of other requests. `firn hsm release` refuses a staged file, also for root.
+- **Durable.** Requests survive crashes and are part of a backup. A staged file that loses all its replicas is restored again.
+
+A request holds files, not paths:
+
+| A staged file is | Then |
+| --- | --- |
+| renamed, linked or rewritten | It stays staged. A file with several names counts once. |
+| deleted, or replaced by a rename | It leaves the request, which does not fail. A new or undeleted file of that name is not staged. |
+| extended beyond a limit on pins | The write succeeds, the pin ends and the request fails, unless it is root's. |
+| not restored, after an error or `firn hsm cancel` | The request fails, and keeps its pins. `firn hsm restore` of the file continues it. |

@@ -46,7 +46,7 @@ After 200 us they pause for as long as they ran if the shard has changed in the 
 
 ## Results
 
-`docs/queries.md` has the table. It is one run of three rounds, with 24 s of waiting for CPUs in 268 s; `find` ran for 5 s of each.
+The table under "Speed" below is one run of three rounds, with 24 s of waiting for CPUs in 268 s; `find` ran for 5 s of each.
 
 - With a condition on inodes, `firn find` is 30 to 41 times as fast as `find`. **For names alone it is only 3 times**, because `find` then needs no attributes.
 - The output is the limit, not the shards: `du` reads the same 10 million inodes in a quarter of the time. Each `ioctl` carries 16 KiB, and the mount's loop spends 0.5 us on each printed name. A pipe to the command would be the next step.
@@ -66,3 +66,23 @@ Single runs on real processes, at a load average of 100 to 300.
 
 `--unused-for` still lists a file that has been open for the whole period and was used only through a mapping or cached pages, since that leaves no atime. The shard knows the handles, but a mount reports a close late.
 So it would have to ask the holders, and either wait for a paused one or omit files by the load of the moment.
+
+## Speed
+
+On 10 million imported files, with 8 shards on one machine of 32 cores, in three rounds of `bench/time_queries.py`:
+
+| Work | Firn's command | `find` through the mount |
+| --- | --- | --- |
+| Print all unused files | 12.1 to 12.4 s, or 810,000 files/s | 20,000 to 27,000 files/s |
+| Print all names | 11.7 to 12.1 s | 260,000 to 280,000 files/s |
+| `firn du` | 2.5 to 3.2 s | |
+
+Beside such queries from a fifth mount, the main job's p99 at 6,000 operations a second rose from between 5.2 and 5.7 ms to between 7.0 and 7.7 ms.
+
+## Behaviour under faults and load
+
+- The result includes every change that had returned before the command started, on any mount, buffered writes included. It is no snapshot: an entry
+  that is renamed meanwhile, with all below it, can appear under both names or under neither.
+- A failover is not visible. If a shard is out of reach for 25 s, the command says that the result is incomplete and exits with 75, and `du` prints no further total for that path.
+- The shards keep nothing between requests, so their work ends with the command, and pauses while its output is not read.
+- Queries run in slices of about 0.2 ms. Together they take at most half of the thread of a shard that is being changed.

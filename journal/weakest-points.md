@@ -11,7 +11,7 @@ All are from reading, unless the row says otherwise.
 | --- | --- |
 | Observed with [3,000 mounts](main-job-3000-mounts.md): appends and unaligned writes to one file give `ETIMEDOUT` without a fault. | `mutation_service.cc` |
 | Observed in 1 of 580 seeds (`firn_sim --seed 4` at 6ef850d8): 1.2 s after a partition of 20 ms, a read went on without a healthy client's buffer, whose append gave `ETIMEDOUT`. The client had an unanswered probe, probably behind a lost poll. It is a form of the README's issue of late messages | `session_table_handles.cc` |
-| `firn find --unused-for` follows the atime and the mtime, so it lists a file that was only read through a mapping for the whole period, and a fresh copy by `cp -p` | `docs/queries.md` |
+| `firn find --unused-for` follows the atime and the mtime, so it lists a file that was only read through a mapping for the whole period, and a fresh copy by `cp -p` | `docs/users/using-firn.md` |
 | The change log orders two shards' records by their clocks, and has no record of a cross-shard change that was planned before `register` enabled it. It has not run on a full metadata disk | `change-log.md` |
 | A takeover restarts a waiting read's `restore_timeout`, and an `hsm cancel` during the pause can miss that read. Observed: a pause of 2.1 s with a million directories, on a loaded machine | `takeover.md` |
 | `chmod` of one split directory to 160 different modes at once queues for up to 6.6 s (observed). Nothing checks the hashes of the archive digests against the records | `inventories.md` |
@@ -25,7 +25,7 @@ All are from reading, unless the row says otherwise.
 | In a cold start beside a dead mount, a change that was in flight still gives `ETIMEDOUT` after 10 s | `bugs/cold-start-fails-waiting-calls.md` |
 | A restore's report cannot name files that were created after the backup and never archived | `bugs/adopted-name-conflicts.md` |
 | Observed twice in about 35 runs on an overloaded machine, before the drain had a bound: another process's `link` behind 150 synchronous writers took over 30 s. Not reproduced since. A waiter that is runnable without a CPU for 0.5 s loses its age | `lock-queues.md` |
-| A detached or covered mount gives `EIO` for a shortened file if it is read-only or the caller is untraceable | `docs/mount.md` |
+| A detached or covered mount gives `EIO` for a shortened file if it is read-only or the caller is untraceable | `docs/users/errors.md` |
 | Of a 32-bit program's calls the mount recognizes only `lseek` and `ftruncate`, and only on x86 | |
 | A queued restore ignores a rejected copy whose node returns on its right disk. An archive node that cannot sync its catalog blocks all purges. A mount without data nodes keeps an exited holder's lock | |
 | Observed in an hour's audit of 3a323a2, and not analysed: `fstat` of a directory showed its own mount's `chmod` instead of another mount's concurrent one. A write to a file that still had its name gave `ESTALE`. So did an `open` of a name that was being replaced; `bugs/retry-not-recognized.md` has two probable causes, both fixed. Five releases gave `EAGAIN` at one moment, perhaps by `bugs/dead-session-across-failovers.md`. The first three did not recur in 557,735 calls under 30 faults. The memory of two metadata nodes, the archive nodes' threads and the number of directories grew beyond the audit's limits | `audit.md` |

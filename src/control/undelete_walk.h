@@ -9,7 +9,7 @@
 namespace firn {
 
 // Finds the deleted names at and below the targets of `firn undelete`, with the caller's permissions, and lists them or
-// has them undeleted. docs/undelete.md says which generations it chooses.
+// has them undeleted. journal/undelete.md says which generations it chooses.
 class UndeleteWalk {
  public:
   explicit UndeleteWalk(JobContext& context) : context_(context), writer_(context) {}

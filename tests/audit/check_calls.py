@@ -144,7 +144,7 @@ def list_fault_events(events: list[Call]) -> list[Call]:
 
 
 def get_release_refusal_end(fault: Call) -> float:
-    """docs/hsm.md names two refusals that outlast a fault. No other effect lasts longer."""
+    """docs/users/errors.md names two refusals that outlast a fault. No other effect lasts longer."""
     arguments = fault.arguments
     if arguments["kind"] in ("wipe", "roll_back") and arguments["target"] == "archive":
         return max(fault.end + RECOVERY_TIME, arguments.get("repair_end", 0))

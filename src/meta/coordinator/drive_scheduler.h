@@ -15,7 +15,7 @@ namespace firn::meta::hsm {
 
 // Decides which mover uses each archive drive, and for what. It sees only totals for each volume, never single
 // actions, and its decisions affect speed but not correctness: movers still claim each action from its shard. All its
-// state is rebuilt from the reports of shards and movers. Does no I/O. docs/hsm.md states the policy.
+// state is rebuilt from the reports of shards and movers. Does no I/O. docs/design/restores.md states the policy.
 class DriveScheduler {
  public:
   // A shard or a mover that has been silent for this long is ignored.

@@ -143,7 +143,7 @@ Task<> SimulatedCaller::CheckAccess(const FileHistory& history) {
 
 // Without ptrace, the mount cannot repeat a page fill that another mount's truncation overtakes.
 Task<> SimulatedCaller::ReadBlock(const FileHistory& history, const KernelModel::File& file) {
-  // The kernel serves sendfile without asking a paused or slow mount, so that may be stale; see docs/mount.md.
+  // The kernel serves sendfile without asking a slow or paused mount, so it may be stale (docs/users/differences.md).
   const bool uses_attributes = state_.scenario.faults == MountScenario::Faults::kPausedMounts || random_.Draw(0.7);
   const uint64_t block = random_.GetBelow(FileHistory::kMaxBlockCount);
   const size_t first_index =

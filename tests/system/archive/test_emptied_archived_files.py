@@ -1,4 +1,4 @@
-"""The policy supersedes the archive copies of a changed file, which are then purged. See docs/hsm.md."""
+"""The policy supersedes the archive copies of a changed file, which are then purged. See docs/design/restores.md."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""Behaviours that users of Lustre HSM expect. docs/lustre.md lists the differences.
+"""Behaviours that users of Lustre HSM expect. docs/users/using-firn.md lists the differences.
 
 The numbers are those of the corresponding cases in Lustre's sanity-hsm.sh. The cases for races, mover faults, blocked
 readers and imports are in those topics' own files.

@@ -1,4 +1,4 @@
-"""`firn find` and `firn du` (docs/queries.md)."""
+"""`firn find` and `firn du` (docs/users/using-firn.md)."""
 
 import base64
 import json

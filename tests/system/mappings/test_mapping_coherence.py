@@ -15,7 +15,7 @@ from support.waiting import wait_until
 
 PAGE_SIZE = mmap.PAGESIZE
 SESSION_EXPIRY_SECONDS = 34
-# docs/mount.md allows a mapping to show old bytes for a moment.
+# docs/users/differences.md allows a mapping to show old bytes for a moment.
 INVALIDATION_SECONDS = 1
 
 libc = ctypes.CDLL(None)

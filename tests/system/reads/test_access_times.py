@@ -1,4 +1,4 @@
-"""Reads update st_atime by the rule of relatime, on every mount (docs/posix.md)."""
+"""Reads update st_atime by the rule of relatime, on every mount (docs/users/differences.md)."""
 
 import mmap
 import os

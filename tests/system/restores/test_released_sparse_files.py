@@ -1,4 +1,4 @@
-"""A released file shows its true block count. See docs/mount.md."""
+"""A released file shows its true block count. See docs/users/using-firn.md."""
 
 import os
 

@@ -1,4 +1,4 @@
-"""`firn stage`, and the Slurm recipe that uses it (docs/staging.md)."""
+"""`firn stage`, and the Slurm recipe that uses it (docs/users/using-firn.md)."""
 
 import base64
 import json

@@ -9,7 +9,7 @@ import pytest
 KERNEL_VERSION = tuple(int(number) for number in re.findall(r"\d+", platform.release())[:2])
 
 requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
-# conftest.py skips these tests where MAP_SHARED of a released file fails with ENODEV; see docs/mount.md.
+# conftest.py skips these tests where MAP_SHARED of a released file fails with ENODEV; see docs/users/errors.md.
 requires_shared_mappings = pytest.mark.shared_mappings
 
 

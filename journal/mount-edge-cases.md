@@ -1,24 +1,8 @@
-# The mount
+# The mount's edge cases in 0.4.0
 
-Programs use a Firn mount like a local disk. This page describes where they can notice a difference.
-[POSIX features](posix.md) covers locks, extended attributes and holes, and [architecture](architecture.md#the-mount) the caches.
-
-```sh
-mount -t firn firn /mnt/firn                        # with the package; see deployment.md
-firn mount --config /etc/firn/firn.toml /mnt/firn   # the same, in the foreground
-```
-
-Run it as root, on a [supported kernel](conformance.md#kernels); all users can then use it. It ends on `umount`, SIGTERM,
-SIGINT or SIGHUP, after committing buffered writes and dirty mapped pages. If the cluster accepts no data for 20 s, it logs
-each file whose writes are lost, and exits with 1. If it is killed, [mount again](runbook.md#a-dead-mount).
-A new process can [take it over](upgrades.md#replacing-a-mount) under running programs.
-It unmounts only itself: if its path names another mount by then, as after `umount -l` and a new mount, that one stays.
-
-| Option | Use it | Cost |
-| --- | --- | --- |
-| `--outdated-directory-times` | Where several hosts change the same directories, above all on Linux 6.18 and older: fewer requests for each call | `stat` can show a busy directory's times and link count from up to 1 s ago, even after a change on this mount. Names and permissions stay current |
-| `--cache-file-names` | Where files rarely change: a repeated `stat` stays in the kernel | Another mount's unlink or rename of a file can take 1 s |
-| `--colocate-directories` | For shell loops of `mkdir` and `mv` | One shard serves [all directories of a parallel job](architecture.md#directory-placement) |
+The manual states the mount's contract, in `docs/users/`. It used to list the branches of the code as well, with 50 durations on one
+page, and a scientist could not find the few that matter. This file keeps those cases and their timers as they were in 0.4.0, for
+whoever changes the code. They are not promises.
 
 ## What other mounts see
 
@@ -27,16 +11,11 @@ It unmounts only itself: if its path names another mount by then, as after `umou
 | Created, renamed or removed a name, or changed attributes | As soon as the call has returned |
 | Written, truncated or punched a file | As soon as the call has returned, in `read`, `stat` and mappings, also through descriptors that are already open |
 | Stored into a shared mapping | After `msync`, `fsync`, `close` or an unlock |
-| Moved a process's working directory | In `..` at once, and in `getcwd` [within about a second](#moved-directories) |
+| Moved a process's working directory | In `..` at once, and in `getcwd` within about a second |
 
 Calls that do not overlap in time give the results of a local disk, whichever mounts they use. So MPI-IO, parallel HDF5 and
 PnetCDF need no hint. Data is durable after `close` or `fsync`, or after each write with `O_SYNC` or `O_DSYNC`. Programs that
 may change the same bytes at the same time need `O_APPEND` or a lock, as on one host:
-
-```sh
-echo "$HOSTNAME done" >>/mnt/firn/job.log     # appends never overwrite or split each other
-flock /mnt/firn/index.lock ./update-index     # one host at a time, and each sees the previous one's writes
-```
 
 - The resident data of an unlinked file stays readable and writable until its last close.
 - A program that runs on any mount cannot be opened for writing or truncated, and a file that is open for writing cannot be executed: both give `ETXTBSY`.
@@ -44,7 +23,7 @@ flock /mnt/firn/index.lock ./update-index     # one host at a time, and each see
 - A listing is in byte order, and has each entry that exists throughout it exactly once.
 - Changes through a shared mapping are committed by `msync`, `fsync` and `close`. Before Linux 6.16, `munmap` and the exit
   of the process only start that commit, so call `msync` before another host reads the file.
-- Permissions follow the mode, [ACLs](posix.md#extended-attributes-and-acls) and supplementary groups.
+- Permissions follow the mode, ACLs and supplementary groups.
   Only uid 0 is privileged, and only with its capabilities. Another user with `CAP_DAC_READ_SEARCH` or `CAP_DAC_OVERRIDE` gets `EACCES` below a
   directory that the user may not search, even from a working directory or a directory descriptor there, unless a bind mount or a chroot leads there.
 
@@ -62,7 +41,7 @@ commit, and fails with `ETIMEDOUT` after 20 s. The `fsync` does so after 2 s if 
 | --- | --- |
 | Is paused or cut off, or takes over 1 s to answer | 1 s, or `session_lease_duration` if that is longer |
 | Falls silent on a congested link: its recent round trips are over 62 ms above its shortest one | 16 of those round trips, and at most 8 s |
-| Answers sooner, but is [slow](locking.md#silent-and-slow-clients) | 16 s for a read, and 8 s for the others |
+| Answers sooner, but is slow | 16 s for a read, and 8 s for the others |
 | Cannot commit, and another mount has changed the content | 5 s, except that a read waits until it fails |
 
 If a call has missed bytes, blocks or growth of the buffer, the writer's next `fsync` or `close` fails with `ETIMEDOUT`, although its writes are stored. If the shard
@@ -74,7 +53,7 @@ A call that can change the file goes on after 2 s of silence (1 s if it changes 
 | --- | --- |
 | Changed none of its bytes | Succeeds |
 | Overwritten or truncated some, without any read or `stat` of the file | Succeeds without those bytes |
-| Changed some in another way | Fails with [`ESTALE`](#errors) |
+| Changed some in another way | Fails with `ESTALE` |
 
 A buffered append counts as changed only by a truncation. If another mount has extended the file first, the append lands behind that, and `fsync` or `close` fails with `ETIMEDOUT`. A mapping's dirty page fails with `ESTALE` if any of its bytes has changed.
 After 1,024 scattered changes, other mounts' writes wait for the late commits while their mount answers. After 2,048 such changes or 30 s
@@ -87,12 +66,12 @@ pass on `RWF_APPEND`, so for each write at the end of the file as the kernel kno
 
 | Case | The write |
 | --- | --- |
-| No other mount has the file open for writing, and the file does end there | Is stored there. Another mount's open for writing or `truncate` [waits until it is committed](#shared-files) |
+| No other mount has the file open for writing, and the file does end there | Is stored there. Another mount's open for writing or `truncate` waits until it is committed |
 | Otherwise, from `write`, `pwritev2` or a similar call | Is an append or a plain write, as `/proc/PID/syscall` shows |
 | Otherwise, from io_uring or AIO | The same, as its submission entry shows |
-| Otherwise, if that entry is already reused or is ambiguous, or from a caller that [the mount may not trace](#mounts-that-may-not-trace) | Is stored there, even if another mount has left a hole there |
+| Otherwise, if that entry is already reused or is ambiguous, or from a caller that the mount may not trace | Is stored there, even if another mount has left a hole there |
 
-In the first and the last case, the write fails with [`ESTALE`](#errors) instead of replacing another mount's data, whether
+In the first and the last case, the write fails with `ESTALE` instead of replacing another mount's data, whether
 or not it had the flag. So give a log that several hosts share `O_APPEND`.
 
 Another mount's `truncate` waits until a mount with untraceable writers is ready to lower its kernel's size. If that mount is paused,
@@ -106,24 +85,18 @@ A file's only writer answers another mount's first use of it after the running `
 
 ## Released files
 
-A released file's content is only in the [archive](hsm.md). It shows its true size and block count, and the first read restores it:
-
-```console
-$ firn hsm state tas.nc
-released,archived              8.0 MiB  tas.nc
-$ sha256sum tas.nc      # waits for the archive; Ctrl-C ends the wait, but not the restore
-```
+A released file's content is only in the archive. It shows its true size and block count, and the first read restores it:
 
 | Call | Effect |
 | --- | --- |
-| `open`, `stat`, `write`, `truncate`, and all calls on names | Never waits for a restore, except for the `open` of a caller that [the mount may not trace](#mounts-that-may-not-trace) |
+| `open`, `stat`, `write`, `truncate`, and all calls on names | Never waits for a restore, except for the `open` of a caller that the mount may not trace |
 | `read`, `pread`, `readv`, `execve`, also with `O_NONBLOCK` | Waits, across failovers and outages |
 | A page fault on a mapping | Waits; SIGBUS if the restore fails |
 | `sendfile`, `splice`, `copy_file_range`, and a `write` or `send` from a mapping | Waits. In a partly released file it first returns the resident bytes |
 | Any other system call whose buffer is a mapping | Starts the restore and fails with `EFAULT` |
 
 A waiting read ends with `EINTR` for SIGINT, SIGTERM or a signal that kills. Other signals, SIGSTOP included, take effect
-when it returns. To bound the wait, [configure](configuration.md) `restore_timeout`.
+when it returns. To bound the wait, configure `restore_timeout`.
 
 For the third and fourth rows the mount stops the thread with `ptrace`: `ps` shows it in state `t`, and signals reach it
 within 100 ms. The thread gets SIGBUS, `EFAULT` or `EINVAL` at once instead, after which most copy tools use `read`, if
@@ -149,66 +122,11 @@ the fstab option `no_restore_on_read`, or set `restore_on_read = false` in the h
 
 None of the failures starts a restore. Resident data, writes and calls on names work as on any mount.
 
-## Errors
-
-The failure of one server causes no error. Every call on names returns within 30 s, also when hundreds of processes queue
-in one directory. The mount's log has the cause of each `EAGAIN`, `ETIMEDOUT`, `EIO` and `ENOSPC`.
-
-| Error | From | Meaning | Action |
-| --- | --- | --- | --- |
-| `EAGAIN` | calls on names | Not applied. A shard was out of reach for 10 s (up to 15 s in a [cold start](history.md#how-it-is-detected)), is [overloaded](overload.md) or is halted; or another mount cannot [commit its writes](#shared-files) to the file | Call again; check `firn status` |
-| `ETIMEDOUT` | calls on names, `setxattr` | Applied once or not at all. A shard's majority was out of reach | Check the result, on any mount, before repeating the call. What the check shows is final |
-| `ETIMEDOUT` | `read` | `restore_timeout` has passed, or resident data was out of reach for 20 s | Read again; the restore goes on |
-| `ETIMEDOUT` | `write`, `fsync`, `close` | The cluster accepted no data for 10 s (`write`) or 20 s, or [another call has waited](#busy-files) for 16 to 24 s | Check `firn status`. The mount keeps trying to commit the earlier writes |
-| `ETIMEDOUT` | `fsync`, `close` | This mount was paused or cut off, and another has [read or extended the file without its buffered writes](#shared-files). They are stored | Repeat the work that has used that read |
-| `ENOSPC` | `write`, `fsync`, `close`, `read` | The fast tier has no space for the data or the restore | See [a full tier](runbook.md#a-full-tier) |
-| `ENOMEDIUM` | `read`, `open` | The data is released, and the mount [refuses restores](#mounts-that-refuse-restores) | Run `firn hsm restore --wait FILE` |
-| `EDQUOT` | calls that add files or bytes | The user, group or project is at its [limit](quotas.md#limits) | See `firn quota report`, and remove files |
-| `EXDEV` | `link`, `rename` | A file would have names in [two projects](quotas.md#projects) | Copy the file |
-| `ETXTBSY` | `open`, `truncate`, `execve` | The file is being executed, or is open for writing, on any mount | Install a new program under another name, and rename it |
-| `ECONNABORTED`, `ENOTCONN` | any call | The mount's process has died. A call that gave `ECONNABORTED`, and an `open` with `O_CREAT` that gave either, may have been applied | [Mount again](runbook.md#a-dead-mount), and check the result |
-| `ECANCELED` | `read` | `firn hsm cancel` ended the restore | Read again to start a new one |
-| `EIO` | `read` | No copy of the data is intact | `firn fsck` lists the damage |
-| `EIO` | `read`, `lseek` | Another mount has shortened the file, and this one is no longer at its mount point, through which it updates the kernel's size. It then needs a process that has the file open or mapped, not through a read-only mount | Uncover the mount point, or mount again |
-| `EIO` | calls on a locked file | The mount was cut off for over 30 s and lost its locks | Close the file and open it again |
-| `EIO` | `write`, `fsync`, `close` | A [restore](backup.md#restoring) or a rollback has dropped this mount's earlier writes to the open file. Later writes with `O_APPEND` succeed | Write the file again |
-| `ESTALE` | `read` | The file was unlinked or replaced while its data was released | Open the path again |
-| `ESTALE` | calls on a descriptor | An extended attribute of a removed directory was used, the file was unlinked while only `O_PATH` or a bind mount referred to it, or while this mount was cut off for over 30 s | Open the path again |
-| `ESTALE` | calls on a path | Not applied. Other mounts have replaced or moved what the path names several times during the call | Call again |
-| `ESTALE` | `read`, `lseek` | Another mount has just shortened the file, and the mount [may not trace](#mounts-that-may-not-trace) the caller | Call again |
-| `ESTALE` | `write`, `fsync`, `close` | This mount was paused, slow or cut off, and another has [changed the bytes](#shared-files) of its buffered writes. They were discarded | Call `fsync`, read the file again and repeat the update |
-| `ESTALE` | `write`, `fsync`, `close` | A write that [may have had `RWF_APPEND`](#appends) would have replaced another mount's data, or left a gap. If it was buffered, the later writes were discarded too | Call `fsync`, seek to the end so that the kernel learns the size, and write again |
-| `ENOMEM` | calls on a path | Before Linux 7.3, stands for `EACCES` or `EAGAIN` on the path to another file system that is mounted inside Firn, which the kernel would otherwise unmount | The log has the cause |
-| `ENODEV` | `mmap` with `MAP_SHARED` | Before Linux 6.6 or libfuse 3.17, on an [uncached descriptor](#uncached-descriptors) | Restore the file first, or set `restore_on_open`; omit `O_APPEND` |
-| `EINVAL` | io_uring | The kernel has a defect with [uncached descriptors](#uncached-descriptors) | Open the file again, without `O_APPEND` |
-| `EFAULT` | `read` | The buffer of an [uncached read](#uncached-descriptors) may be a shared mapping of a Firn file | Open the file again, without `O_DIRECT` or `O_APPEND` |
-
-**Check the result of `close`.** The bytes that `write` has counted are stored exactly once, and those of a failed `write`
-are not, unless `fsync` and `close` fail. Each reports a failure until an `fsync` of that descriptor has returned it:
-
-| Failure | Later writes through the descriptor |
-| --- | --- |
-| Buffered writes were refused, so the mount has discarded all uncommitted data of the file | Fail until that `fsync`, if its own writes were among them |
-| A synchronous write gave `ETIMEDOUT`, and may still be committed | The next one fails too. |
-
-On a nearly full tier and at a quota, the `write` itself fails, and that affects no other.
-
-**Only 0 means the end of a file.** If a large `read` fails partway, it returns the bytes before the failure, and the next
-`read` returns the error or the data. That takes lost data, an outage of over 20 s, or the failed restore of a partly
-released file.
-
 ## Moved directories
 
 The kernel answers `getcwd` without asking the file system. So after another host has moved a working directory, an open
 directory or one of their ancestors, it briefly shows the old path. Names inside the directory are always right, and a
 path with `..` waits until the directory has followed.
-
-```console
-host1$ cd /mnt/firn/runs/42
-host2$ mv /mnt/firn/runs/42 /mnt/firn/done/
-host1$ pwd -P      # usually right within milliseconds, otherwise within a second
-/mnt/firn/done/42
-```
 
 - Opening or entering the new path updates the old users too. If renames keep the kernel's locks busy for over 1 s, only
   one of the two users follows later moves, and their locks on that directory do not exclude each other.
@@ -216,19 +134,19 @@ host1$ pwd -P      # usually right within milliseconds, otherwise within a secon
 - If a directory cannot follow within 1 s, a path through it that has `..` fails with `ESTALE`.
 - Bind mounts and chroots keep their root, and the mounts inside a moved directory move with it. A call on their old path is
   restarted for that, with `ptrace`. They are detached if the mount point itself is renamed, or if the old path is first used by
-  `execve`, by io_uring, or by a process that the mount [may not trace](#mounts-that-may-not-trace).
+  `execve`, by io_uring, or by a process that the mount may not trace.
 - Until a directory has followed, moving its former ancestor into it can fail with `EINVAL`, if the mount may not read
   the caller's `/proc/PID/mem`, or lacks `CAP_SYS_ADMIN` and a directory on the paths has the target's name.
 
 ## Busy files
 
 The kernel locks a file for a whole `write` or `fsync`, which can take minutes on a slow link. Calls on its name still
-[return within 30 s](locking.md#kernel-locks):
+return within 30 s:
 
 | Call | Effect |
 | --- | --- |
 | `unlink`, `rename` | Goes on without the lock after 0.2 s, or a `rename` after 6 s. As after another mount's rename, `/proc/PID/fd` then shows the old name as deleted, and `inotify` reports the change only for the directory |
-| `link`, `chmod`, `truncate`, `open` with `O_TRUNC`, and other changes | Waits. After 13 s, queued writes are restarted behind it, which their callers do not notice. A running write of over 1 MiB returns a short count, and so does a queued one that the mount [may not trace](#mounts-that-may-not-trace), so repeat `write` for the rest. Appends stay whole. Calls that still wait for the cluster fail after 16 s if they make no progress or a mapping keeps the file's pages dirty, and after 21 s in any case |
+| `link`, `chmod`, `truncate`, `open` with `O_TRUNC`, and other changes | Waits. After 13 s, queued writes are restarted behind it, which their callers do not notice. A running write of over 1 MiB returns a short count, and so does a queued one that the mount may not trace, so repeat `write` for the rest. Appends stay whole. Calls that still wait for the cluster fail after 16 s if they make no progress or a mapping keeps the file's pages dirty, and after 21 s in any case |
 
 ## Calls that can take a second
 
@@ -239,7 +157,7 @@ These wait for a kernel's cached name to expire:
 - With `root_squash`, a `chmod` that removes search permission from a directory whose subdirectories have just been used, up to 1.1 s.
 
 Removing a file that another mount is just walking over, as `du` does, can take 150 ms. Opening a file, or a `stat` or change of
-its attributes, can take up to 10 s if [its only writer](#shared-files) is on another mount that is slow or has much to commit.
+its attributes, can take up to 10 s if its only writer is on another mount that is slow or has much to commit.
 
 ## Uncached descriptors
 
@@ -255,12 +173,6 @@ through that mapping. If it cannot find the buffer, and the process has any such
 applies to io_uring, 32-bit programs and callers that the mount may not trace. The mount does not learn of an `O_DIRECT` read from another
 file system, or from a Firn mount with another `/dev/fuse`. Do not give such a read a Firn mapping as its buffer, because a concurrent call on the mapped file can discard its data.
 
-## Containers and PID namespaces
-
-**Run the mount as root in the host's PID namespace** (`--pid=host`). Programs in any container can then use it.
-A process outside the mount's PID namespace gets `EACCES`, and the mount logs the cause once. The mount does not start if its
-`/proc` belongs to another PID namespace.
-
 ## Mounts that may not trace
 
 The mount reads its callers' system calls from `/proc`. That needs `CAP_SYS_PTRACE` and a `kernel.yama.ptrace_scope` below 3, or
@@ -269,7 +181,7 @@ scope 0 for a mount without root. Otherwise it logs a warning at its start, and 
 | What | Effect |
 | --- | --- |
 | Released files | An `open` for reading waits for the restore, even with `O_TRUNC`. If the file is released again because the mount was cut off for over 30 s, `read` fails with `EINVAL` until the next restore has ended. |
-| Writes | `RWF_APPEND` is [not recognized](#appends), so a write at the end of a file fails with `ESTALE` instead of replacing another mount's data. To let `echo >file` succeed, another mount's open for writing waits until the caller has closed the file, for up to 0.5 s after its open. |
+| Writes | `RWF_APPEND` is not recognized, so a write at the end of a file fails with `ESTALE` instead of replacing another mount's data. To let `echo >file` succeed, another mount's open for writing waits until the caller has closed the file, for up to 0.5 s after its open. |
 | File positions | The position after an `O_APPEND` write omits other mounts' records. |
 | Races with other mounts | A call on a file or directory that another mount has just truncated, replaced or moved can fail with `ESTALE`, `ENOENT`, `EINVAL` or `ENOTEMPTY`. |
 | Permissions | `access` and `chdir` ignore `root_squash`, and `access` misses another mount's change during a long write. Opens and changes are refused. |
@@ -278,7 +190,7 @@ scope 0 for a mount without root. Otherwise it logs a warning at its start, and 
 
 ## Limits
 
-POSIX features lists the [differences from a local disk](posix.md#differences-from-a-local-disk) and [what Firn does not implement](posix.md#absent-features).
+POSIX features lists the differences from a local disk and what Firn does not implement.
 
 - A name has at most 255 bytes, and a file at most 1 PiB.
 - A mount that is slow, paused or cut off during another mount's `chown` learns of it late. Until then, or until a `stat`, its kernel checks
@@ -296,3 +208,103 @@ POSIX features lists the [differences from a local disk](posix.md#differences-fr
 - After its machine resumes from suspension, the kernel can use cached names and attributes for up to 1 s, because its timeouts do not count that time.
 - The package carries libfuse 3.17 or later. With an older one, lookups in one directory run one at a time, and a
   failover takes up to 1 s longer.
+
+## File locks
+
+`flock`, `fcntl` and open file description locks are advisory and hold across all mounts. `flock` locks and `fcntl`
+locks do not exclude each other, as on a local disk. Locks on directories hold only within a mount.
+
+| Event | Effect |
+| --- | --- |
+| Taking a lock | Reads then see every write that another holder made before its unlock, also through `mmap`. |
+| Releasing or converting a lock | First commits the mount's buffered writes and dirty mapped pages of that file. If any were discarded under an exclusive lock, the call takes effect but returns their error. |
+| Waiting | Holds no thread and no kernel lock, and ends at any signal. |
+| An outage of the data nodes | A request first commits the file's buffered writes. One that does not wait fails with `ETIMEDOUT` if they are not stored after 20 s. |
+| Failover, pause or restart of the metadata servers | None: locks are in the shard's log. A request waits for the shard, and meanwhile ends only at SIGINT, SIGTERM or a signal that kills. A handled signal ends an unlock or a non-blocking request only after 2 s. |
+| The holder exits or is killed | Its locks end at once. |
+| The holder's mount dies or is cut off | Its locks end after 30 s. If that mount returns, it discards the file's uncommitted writes, and I/O, locks, truncations and other changes of the file fail with `EIO` until the former holders have closed it. |
+
+Taking and releasing a lock cost one log entry each. A file that nobody locks costs nothing.
+
+- The kernel reports the last `close` only after it has returned, and after the descriptor's read-ahead. So a request that does
+  not wait takes up to 200 ms to fail, and `F_GETLK` as long to report a conflict. If the holder has closed a descriptor, it also waits for that one's reads, up to 1 s after them, and for the
+  unlock to reach the shard, for at most 10 s each. `F_GETLK` by the owner of another lock waits the 200 ms only for an open file
+  description lock.
+- A range relative to `SEEK_END` uses the file's current size. If the mount may not read the caller's memory, it uses the size of that mount's last `stat`, `lseek` or write.
+- A request that fails with `EINTR` leaves the locks as they were. An unlock or a downgrade that is already on its way succeeds instead.
+- There is no deadlock detection (`EDEADLK`). `F_GETLK` gives pid 0 for a holder on another mount.
+- An owner can lock 4,096 separate ranges of a file, and a mount 65,536 on each shard. More give `ENOLCK`.
+
+### Mapped files
+
+**An SQLite database in WAL mode serves one mount at a time.** Connections on other mounts fail with `database is locked` or
+`locking protocol` until all of that mount's have closed. The default journal mode works from all mounts.
+
+The reason applies to any program that combines a shared writable mapping with `fcntl` locks on parts of the file. A mapping
+shows its stores to other mounts only once they are written back. So that mount's byte-range locks exclude
+those of all other mounts, on any part, until its last close of the file. Those wait, or fail with `EAGAIN`. A process that
+already holds a lock on the file gets `ENOLCK` instead, because it could deadlock. `F_GETLK` reports such a lock as
+exclusive. Locks on the whole file work as usual. If that mount dies, it may have written back only some pages. The exclusion then lasts, on all
+mounts, until the processes that held byte-range locks beside it have released them.
+
+The kernel does not report `mmap` itself, so locks that were taken before the mapping was first used do not exclude each
+other in this way. While another mount has the file open for writing, a mount writes back only the bytes that changed, and keeps those
+of other mounts in the same page. That takes up to about 48 MiB of memory for each file that is open with `O_RDWR`, and limits its cached
+pages to about 16 MiB. Many scattered stores are slow while another mount keeps writing to the same pages.
+
+## Times and privilege bits
+
+`mtime` and `ctime` are those of the last `write`, by the writer's clock, and do not change when the data is committed.
+The shard keeps them later than those of earlier writes, and at most 1 s ahead of its own clock. Other changes take the
+shard's time, unless that would lower the file's `ctime`.
+
+`atime` follows the rule of `relatime`: a use updates it if it is not later than the `mtime` or `ctime`, or is a day old.
+While the `mtime` is in the future, that happens at most once a second.
+
+| Case | Behaviour |
+| --- | --- |
+| An open for reading or execution | Counts as a use even if no read follows, because the kernel serves cached pages without a request. It counts on an `ro` mount too. |
+| A read through an earlier descriptor | Counts, and `stat` shows it a moment later. A new mapping of cached pages does not, nor a cached read through an `O_RDWR` descriptor. |
+| `O_NOATIME`, or a mount with `noatime` | Nothing counts. Use these for backups and indexers. |
+| Archives, releases, `firn hsm restore`; directories and symbolic links | The `atime` stays. |
+| Other mounts | They show the new time a moment later; no call waits for them. A failover can lose the updates of its last milliseconds. |
+
+A write, truncation or `fallocate` by any user but root removes the setuid bit. It removes the setgid bit too, unless the
+user belongs to the file's group and that group may not execute the file. A `chown` removes both in the same way, even if it names no owner.
+
+## Extended attributes and ACLs
+
+| Namespace | Support |
+| --- | --- |
+| `user.*` | On files and directories, under their read and write permissions |
+| `trusted.*` | For root |
+| `system.posix_acl_access`, `system.posix_acl_default` | As on Linux's local file systems, with up to 128 entries. A default ACL replaces the umask. |
+| `security.*` and others | `EOPNOTSUPP`. The mount is `nosuid`, so file capabilities would have no effect. |
+
+An inode holds up to 128 attributes of 96 KiB together; more give `ENOSPC`. They stay on the metadata servers when a file
+is released, and are not part of its archive copy. Changing them neither restores a file nor makes it dirty.
+
+ACLs and the absence of other attributes are cached with the mode, so `ls -l` sends no request to a shard beyond those
+of `stat`. Sticky and setgid directories behave as on a local disk.
+
+## Sparse files
+
+| Feature | Behaviour |
+| --- | --- |
+| `SEEK_DATA`, `SEEK_HOLE`, `st_blocks` | Exact to the byte, for committed writes. For `SEEK_DATA` a released range is all data. Its holes do not count in `st_blocks`, which is at least 1. |
+| Archive | Omits holes, and a restore brings them back. Holes of under 4 KiB in all are stored as zeros. So are those of a file with over 262,144 data ranges; if over 15/16 of such a file is holes, its archive fails with `EFBIG`. |
+| `fallocate` | Extends the size, and fails with `ENOSPC` if the length exceeds the free space. It reserves nothing. |
+| `FALLOC_FL_PUNCH_HOLE`, `FALLOC_FL_ZERO_RANGE` | Make a hole, also in a released file, without restoring it. |
+
+## Root squash
+
+A mount whose configuration has `root_squash = true` treats uid 0 as uid and gid 65534 without
+supplementary groups, also in `firn` commands. Leave it off on an administrator's host. It guards against accidents, not
+against whoever can read the mount's key.
+
+The kernel knows nothing of this option, so such a mount lets it cache only the attributes that restrict nobody. Each component
+of a path and each cached read then costs a request. For uid 0:
+
+- On a FIFO or socket, `O_PATH`, `openat2`, io_uring and 32-bit programs need ownership, or both read and write permission.
+  So does every call, even `stat`, if the mount may not trace the caller.
+- `access` and `chdir` ignore the option for such a caller. Without `CAP_SYS_ADMIN`, `access` on a directory checks only `X_OK`.
