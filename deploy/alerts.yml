@@ -1,4 +1,4 @@
-# Example alerts. monitoring.md describes the metrics.
+# Example alerts. monitoring.md and runbook.md are in /usr/share/doc/firn/docs/operators.
 groups:
   - name: firn
     rules:

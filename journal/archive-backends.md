@@ -100,3 +100,61 @@ object accepted, seed 17 fails the restore of an intact copy.
 
 - `posix_spawn` for the site's program: it cannot set the parent-death signal, so `firn cluster down` left recalls running.
 - Checking the identity once after a removal: on a bare mount point the removal succeeds, and the mount can return before the check. The node now also asks for the object's size.
+
+## The rules as of 0.4.0
+
+The [operator's guide](../docs/operators/archive.md) has the contract. These are the details behind it.
+
+### The spool
+
+A node writes volumes to its own disk, the *spool*, and a copy counts for a release as soon as it is there. **So the spool is durable
+storage, not a cache.** A volume is `open` until it is full or `seal_delay` has passed, and is then `closed`. The node uploads it,
+downloads and compares it, and does the same with an index of its copies. Only then is the volume `stored`, and its local file removed.
+
+A restore from a stored volume first *recalls* the whole volume to the node's disk. A recall holds no drive and no mover, so it
+can take days without delaying a restore from another volume. Firn recalls the copy on the node with the lower `recall_latency`,
+and the other copy too if that recall fails or exceeds this time. Drives have no simulated delays, and only limit the number of transfers.
+
+| `archive` in `firn status --json` | Meaning |
+| --- | --- |
+| `spooled_bytes` | Of the volumes that are not stored yet. 0 once the back ends have everything |
+| `cached_bytes` | Of the recalled volumes on the nodes' disks |
+| `site_object_count` | The objects of an earlier archive that files still need |
+| `pending_recalls`, `recalls_completed`, `uploads_completed` | Counts of volumes |
+| `has_storage_error` | A back end fails. That node's entry in `nodes` has the message as `storage_error` |
+| `total_bytes`, `available_bytes` | The spools' disks, and the largest copies that they could take. Firn does not know a back end's capacity |
+
+Size the disk for the archives of your longest outage, plus the volumes that are being recalled. Half of it is the limit for one
+file, because a command's verification needs a second copy. While the spool is full, archives wait. Concurrent recalls leave a quarter of
+the disk to the spool. If a new recall finds no space, it cancels the youngest download that has exceeded `recall_latency` without
+writing a byte. That one starts again later, and is then safe for twice as long.
+
+### Faults
+
+A back end holds an object `owner-CLUSTER_ID-NODE_ID`. An absent, short or altered volume counts as lost only if the back end
+gives that answer twice and still shows this object. So a wrong script, bucket or mount point never makes a copy lost.
+
+| Event | Effect |
+| --- | --- |
+| A start with new settings, an edited script or new credentials | The node tests the back end with one small object. If that fails, or if the store lacks the node's volumes or belongs to another node, the node exits with the reason |
+| The store is emptied, with its identity object | The node treats it as an outage, because a bare mount point looks the same. If the loss is real, stop the node, remove its `catalog` directory and start it. It then rebuilds its copies from the other node |
+| An outage, also at a start with settings that have worked | Archives go on into the spool. Restores use the other node or wait. Releases of files in stored volumes fail with `EAGAIN` |
+| A volume is lost | The node notices within 15 s, or 10 times the duration of a listing, and rebuilds its copies from the other node. A release and `firn node safe-to-stop` ask the back end themselves. A release waits 6 s for the answer and then fails with `EAGAIN`; a repeat that is running when the answer arrives succeeds |
+| A volume cannot be read, as on a damaged cartridge | Once 3 downloads in a row have failed, over at least 30 s, while the identity object downloads correctly, its copies are *unreadable*. They count for no release, and are rebuilt from the other node. Until then the node keeps trying its own |
+| Two listings in a row omit a volume that exists | The node reports a `storage_error`. Without its catalog it still finds the volume, through its ledger |
+| An index is lost | The node uploads it again after the next listing, without a recall |
+| The node's disk is rolled back | The index overrules the spool. An object without an index that is longer than its file is recalled, not overwritten |
+| A volume is truncated or altered | Found by a recall, at the latest after `scrub_interval`, and a truncation also by a release. Its intact copies stay readable |
+| A recalled volume is damaged on the node's disk | The node recalls it again. Only what is wrong in that download too counts as bad |
+| The node's catalog or whole disk is lost | The node reads the indexes, and recalls only a volume without one. Copies that were only in its spool are rebuilt from the other node. Without a catalog, it accepts an empty store as a new one, so check its mount point or bucket first. It also recovers volumes that appear later |
+| All metadata is lost | `firn backup restore` takes the copies' headers from the catalogs, and recalls nothing. It fails while a node has an index or volume left to read, and names that volume |
+
+Firn removes an object only when its volume has no copy left, and after a repack only once the new volume is stored.
+Put no expiry rule on the store. Give two nodes the same `domain` if their back ends can fail together.
+
+### Speed
+
+`bench/time_s3.py` compares one archive node with `rclone` on the same MinIO server. On a quiet machine with 32 cores and one disk, Firn
+archived and restored eight files of 192 MiB at 245 and 248 MiB/s in one run, a fifth of rclone's rate. On an overloaded one it moved 30,000 files of 4 KiB over 10 times as fast as rclone.
+It also writes and reads back the spool, downloads each upload, and syncs three replicas of a restored file. The node's memory depends on its
+drives and connections, not on a volume's size: 113 MiB for one volume of 512 MiB, and 327 MiB for those eight files.

@@ -122,7 +122,7 @@ The other fixes were read, not run:
 | A write confirms a hidden truncation (4a5d287) | Correct: writeback does not reach `BeginWrite`, asynchronous direct I/O is off, and each later resizing reply clears the flag. A hidden `ftruncate` to 0 is not confirmed, because its reply looks like that of `O_TRUNC`. A program that then writes and maps the file may still get SIGBUS |
 
 A shard that serves on old disks can also archive and release a file. If the right disks return and are accepted, as the runbook says,
-that file's chunks are gone and its copy is in quarantine. `docs/history.md` states the resulting `EIO`. Read, not run.
+that file's chunks are gone and its copy is in quarantine. `docs/operators/recovery.md` states the resulting `EIO`. Read, not run.
 
 ### After "Move no replica until a shard's history is confirmed" (f8c4705)
 
@@ -133,4 +133,4 @@ The same cases were run again, with the history tests and 600 seeds, which pass.
 | A drain while no storage node runs | Fixed: all 6 files are readable |
 | An earlier removal of one voter | Fixed |
 | An earlier removal of two voters of a group | **Open:** `accept-history` fails with `INVALID_ARGUMENT`. Its advice to start those nodes cannot be followed, since they are removed |
-| An earlier move of all three replicas | **Open:** `accept-history` still succeeds with an empty shard. Only `docs/history.md` says so; the command should refuse |
+| An earlier move of all three replicas | **Open:** `accept-history` still succeeds with an empty shard. Only `docs/operators/recovery.md` says so; the command should refuse |

@@ -53,7 +53,7 @@ Another model read 1c946e3, and all changes of the audit and the simulator since
 | The simulator let another client's uncommitted write explain a size and times | Too loose: a refused write did so for the rest of the run. Now only until its call ends |
 | Beside such a write it accepted any mtime | Too loose. It may no longer be below both the mtime and the ctime of the stored version |
 | It accepts a refused undelete of an archived file that was truncated to 0 bytes | `docs/undelete.md` called that file both recoverable (empty) and outdated (modified), and now only outdated. The model also forbids its return. Accepted, but the promise for empty files is narrower |
-| It accepts a link into a project in which the file has a name | As in `docs/quotas.md`. The model takes those directories from the stored inode, so it would miss a stale one |
+| It accepts a link into a project in which the file has a name | As in `docs/operators/policies.md`. The model takes those directories from the stored inode, so it would miss a stale one |
 | A file with several names may be in any project but none | Stricter than before. It need not be the project of one of its names |
 | It takes the order of overlapping writes from the commit, omits `replaced_bytes`, and bounds the enumerated sizes | Accepted: both orders are right, no program sees the counter, and no write lowers a size |
 | The audit and `scripts/audit` | No check is weaker. The new check of quotas would miss an `EDQUOT` below the limit |

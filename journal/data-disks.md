@@ -104,3 +104,39 @@ One run with three nodes of 60 directories each:
 | An idle node | 47 MB resident, and 2.4% of a core |
 | `fsfreeze` of an ext4 loop image | Failed and repaired within 28 s; active again, and empty, 6 s after the thaw |
 | A node of 128 MiB added to three of 512 MiB, in another run | The capacity rose from 448 to 485 MiB, and no file was released |
+
+## The rules as of 0.4.0
+
+The [operator's guide](../docs/operators/maintenance.md) has the contract. These are the details behind it.
+
+### Faults
+
+`firn status` shows a `Disk error` for each failed disk, and `firn_data_failed_disk_count` counts them. The other disks go on serving.
+
+| A disk | Reaction |
+| --- | --- |
+| Is missing, is an empty mount point, or is that of another node | It has failed, within a second. Nothing is written to that directory. |
+| Takes over 20 s for one operation | It has failed. New chunks avoid it from 0.5 s on. It occupies at most 4 of the 256 threads that the disks share. |
+| Refuses writes, or after a bad chunk cannot read a test write back | New chunks avoid it. After 10 s it has failed, but is still read. |
+| Has failed | Its chunks are fetched onto the other disks from other nodes, or else from the disk itself. One that none can supply is not lost until `remove --force` or `replace`, and a restore fails with status 75 meanwhile. After `replacement_delay` the disk no longer counts toward the node's capacity. |
+| Returns | It is used again within 2 s, and its chunks are checked. If it is old, `bad_chunks_found` counts what it lacks, which is repaired, and what was deleted meanwhile goes into quarantine. |
+| Changes places with another disk of the node | The node follows, and nothing is copied. |
+| Is full | New chunks go to the others. |
+
+### Placement
+
+A chunk's id selects one of 4,096 *placement groups*. The cluster map assigns each group to three nodes in different
+failure domains, in proportion to the capacity of their disks. It is planned again when a node joins or
+leaves, or when one's capacity changes by 2% against another's. Only the difference moves.
+
+A node writes each chunk to the disk that is emptiest for its size, unless that one is busy. If a disk is 5% fuller than the node's mean, chunks move to the others.
+
+| Disks of 4 to 22 TB, in 10 racks | Nodes | Fullest node, against the mean | Cluster map | One plan |
+| --- | --- | --- | --- | --- |
+| 1,020 | 17 | 1.001 | 13 KB | 2 ms |
+| 1,000 | 200 | 1.007 | 27 KB | 4 ms |
+| 1,000 | 1,000 | 1.033 | 77 KB | 10 ms |
+| 5,040 | 84 | 1.004 | 17 KB | 3 ms |
+| 5,000 | 500 | 1.017 | 48 KB | 6 ms |
+
+`meta_test --gtest_filter='SiteTest.*'` prints these. The map's size is without metadata nodes and shards.

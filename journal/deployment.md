@@ -1,6 +1,6 @@
 # Packaging and deployment
 
-2027-01-07. The goal is that someone with only `docs/deployment.md` gets a cluster.
+2027-01-07. The goal is that someone with only `docs/operators/deployment.md` gets a cluster.
 
 - **No debhelper.** The executable already finds libfuse in `../lib`, so the package keeps that layout under
   `/usr/lib/firn` and is the same binary that the tests ran. `dpkg-shlibdeps` computes the dependencies.

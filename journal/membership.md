@@ -84,3 +84,45 @@ times shorter, and needs a file interface in the key-value store and the simulat
 
 The leader used to keep 4 times `raft_retained_bytes` of log for a follower that catches up. A transfer of minutes
 outlasts that under load and would repeat for ever, so a replica that joins or restarts now gets 32 times.
+
+## The rules as of 0.4.0
+
+The [operator's guide](../docs/operators/maintenance.md) has the contract. These are the details behind it.
+
+### What happens by itself
+
+| Event | Reaction |
+| --- | --- |
+| A node is silent, or all of a data node's disks refuse writes, for `replacement_delay` (10 min) outside its maintenance | What it held is rebuilt on the others, if enough live nodes of its role remain: 3 for data, 3 or 5 for metadata, 2 for the archive, where an outage must also leave two failure domains. If it returns, it takes its share again. The time counts anew when the map gets a new leader. |
+| A metadata node is added or leaves | Replicas move until no move would even out two nodes' counts, at most two at a time to each node. Then the preferred leaders are spread evenly. |
+| A metadata node fails, is slow, or stays overloaded | Other replicas take over its shards, chosen by their load. The shards return 30 s (`leader_balancing_delay`) after it has recovered. |
+| A metadata node dies while a shard is added | After 5 s the shard's other two replicas elect a leader. |
+| A data node is added or leaves | Its share of the chunks moves. |
+| An archive node is added | It takes new copies, and has as many drives as the first archive node. Existing copies stay. Files that were archived while the cluster had one archive node get their second copy, and running archives start again. |
+| A mover is drained | It returns its claims as for a preemption, and gets no further work. |
+| An archive node leaves | The others rebuild its copies, from it or from the second copy. A drain that would leave one failure domain waits for an added node of another to start, until that node is drained or `replacement_delay` counts it as dead. If the leaving node is dead, archives wait too. |
+
+Replicas of shards are counted, not weighed: their placement ignores the size and the load of shards, and the capacity of disks.
+
+### Five voters
+
+With five voters, any two metadata nodes can be down, restart or lose their disks at once, and no call fails. Each change is
+then written to five disks and waits for three. It needs five metadata nodes and feature level 2.
+
+| Cluster | How |
+| --- | --- |
+| New | `meta_replica_count = 5` in the configuration, or `firn cluster up --meta-replicas 5` |
+| Running | `firn shard replicas 5`, or on one machine `firn cluster up --meta-replicas 5` again. The configuration stays as it is. |
+
+A group gains one voter at a time, and only while all its voters are current, so it tolerates two failures only once the
+command has returned. A drain is refused unless five active nodes remain. `firn shard replicas 3` goes back, and drops
+the voters that are down first. A shard that is being added waits for four of its five voters, and the first start for all.
+
+### Safe to stop
+
+| Role | Condition, without the named nodes |
+| --- | --- |
+| `meta` | Each of their shards, and the map, has a majority of current voters. |
+| `data` | The data nodes that are stopped, silent or repairing are one node, or all in one of at least three domains. |
+| `archive` | At most one archive node is stopped, silent or repairing. With only two, archiving and release then wait. No named node has the only copy of a file that was imported, or archived on a single node. That refusal lasts until its next inventory comparison, which it repeats after a minute or ten times its duration. |
+| `mover` | Always safe. Its work is assigned again. |

@@ -1,6 +1,6 @@
 # Overload: queue, do not refuse or repeat
 
-2027-01-07. [docs/overload.md](../docs/overload.md) describes the result.
+2027-01-07. [The last section](#the-rules-as-of-040) describes the result.
 
 ## The collapse
 
@@ -103,3 +103,29 @@ its followers' event loop changed leader repeatedly. Each flush applied up to 51
 so probably no acknowledgement came back within the read lease. A flush now ends after 20 ms. On one machine, with 48 such
 importers, that lowered another client's p99 from 891 and 1,003 ms to 446 and 703 ms. The starvation itself did not reproduce
 there.
+
+## The rules as of 0.4.0
+
+The [operator's guide](../docs/operators/runbook.md) has the contract. These are the details behind it.
+
+### How a shard queues
+
+| Traffic | Treatment at a metadata server |
+| --- | --- |
+| Raft messages, transactions between shards, movers, data and archive nodes | Never queued |
+| Polls, acknowledgements of revocations, opening a session, status | Never queued |
+| Lookups, inode reads, listings, mutations, waits for restores and `fsck` scans of clients, also through a follower | *Queueable*: each iteration of an event loop starts them for 4 ms, and the rest wait |
+
+- **Order.** The earliest deadline goes first, so a call that takes several requests waits only once. A request counts
+  as 1 ms later for each one of its connection that waits, so a client with a large backlog does not delay the others.
+- **The limit.** A call has 10 s. A request that cannot start 1 s before its deadline is refused.
+- **No repeats.** The shard's thread reports progress to a client with unanswered requests twice a second. A client sends a
+  request again, or tries another replica, only after 1 s without a report. A paused or unreachable leader is therefore
+  detected as fast as without load. A stuck shard fails only its own calls, not others on the same connection.
+- **Kernel locks.** A mount's requests carry an *age*: how long calls have recently queued behind a kernel lock. The server
+  counts it as time in its own queue, so those calls wait for the backlog once, together. An age lasts five times as long as
+  that wait, up to 9 s.
+- **Backlogs of a failover** resume before younger requests, in batches of 128. Expensive log entries are applied for
+  20 ms at a time. So neither delays Raft.
+- **Reads of a busy directory.** A stat or path lookup waits only for the cross-shard renames of files that began before
+  it. A listing waits for all, and new ones yield to it for 100 ms, so it can time out while they overlap and take longer.

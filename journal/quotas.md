@@ -100,3 +100,67 @@ state, without a new command version.
 
 A shard with 3 million imported files of the released version took 26 s, which extrapolates to half an hour for 200 million. A
 create meanwhile took 7.3 ms at the median and 49 ms at most. The report over its 500 users and 30 groups then took 65 ms.
+
+## The rules as of 0.4.0
+
+The [operator's guide](../docs/operators/policies.md) has the contract. These are the details behind it.
+
+### What counts
+
+| Counter | Counts |
+| --- | --- |
+| Files | Inodes of every type, directories and symbolic links included. A file with several hard links counts once |
+| Bytes | The sizes of regular files, as `ls -l` shows them: resident or released, holes included |
+| Resident bytes | The data on the fast tier, without replication. It has no limit; tiering manages that space |
+
+A file stops counting with its last name. If it is still open, it counts again once it grows, or after 3 to 6 s, until it
+is closed. The archive copies of deleted files do not count.
+
+### Limits
+
+A call that would take an account above a limit fails with `EDQUOT`, also for root:
+
+| Call | Is refused |
+| --- | --- |
+| `open(O_CREAT)`, `mkdir`, `mknod`, `symlink` | At the limit on files |
+| `firn undelete` | If the file would exceed either limit |
+| `write`, `truncate`, `fallocate` | If the file would grow beyond the limit on bytes. Overwriting and shrinking always work |
+| `chown`, `chgrp`, `rename` into another project | If the new account cannot take the file. A file that the `rename` replaces makes room |
+| `unlink`, `rmdir`, a rename within a project, archive, release, restore, `firn import` | Never |
+
+A mount learns at each open and commit how far a file may grow. The `write` that would go further fails, and earlier
+writes are kept. If other files have used that space meanwhile, buffered writes are discarded, and the next `write`,
+`fsync` or `close` fails instead.
+
+### Overshoot
+
+Each shard checks a change against its own exact usage, plus what the other shards last reported. No call waits for
+that exchange.
+
+- Changes on one shard, such as the files of one directory that is not split, exceed a limit only by an import or a directory's rename. Directories that are being created on
+  another shard than their parent's count once that is complete, within milliseconds.
+- Over several shards, an account can exceed a limit by what it adds in 1 s, and on each shard by no more than it had
+  left. The shards exchange changes every 50 ms.
+- A removal makes room at once on its own shard, and within 1 s on the others.
+- While shard 1 has no leader, or another shard cannot reach it, that shard keeps its limits and the last known usage
+  of the others, so the 1 s is extended by the outage. A new leader of shard 1 counts a shard that stays silent for 5 s as empty.
+
+### Projects
+
+`firn quota set --project PATH` makes a directory a project, with or without limits. Everything below it belongs to the
+project, except for nested projects: a file counts only for the nearest one. The project follows its directory when
+that is renamed, and ends when it is removed; `firn undelete` brings back its files, but not the project.
+
+The servers move an existing tree to the project in the background, while it is in use, and resume after any failure. The
+command waits for that; interrupting it stops only the wait, and repeating it waits again. No timestamp changes.
+
+| Between two projects, or into or out of one | Result |
+| --- | --- |
+| `rename` of a file | Its usage moves with it. No data is copied or restored |
+| `rename` of a directory | Succeeds at once, and the tree's usage follows in the background. It is refused only if the target is already at a limit, so it can take the project above one |
+| `rename` of a project's directory | It stays a project of its own |
+| `link`, and `rename` of a file that has several names | `EXDEV`, so `mv` copies the file. A `link` succeeds if the file has a name in the target's project already |
+
+The rename of a directory can leave a file with names in several projects. It then counts for one of them, at first for
+that tree's new project. Names outside of all projects do not matter, and when the last name in its project is removed, the
+file joins the project of another name in the background. For a file that had over 32 names before 0.3.0, only 32 of their directories are considered.

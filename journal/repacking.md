@@ -77,3 +77,41 @@ a time. More workers would divide that time but interleave directories and break
 
 5,000 simulator seeds erased 19,500 volumes after moving live copies, without a violation. Of two planted bugs, erasing a
 volume as soon as it is queued was caught at seed 2, and rejecting a moved copy at seed 321.
+
+## The rules as of 0.4.0
+
+The [operator's guide](../docs/operators/archive.md) has the contract. These are the details behind it.
+
+### Background repacking
+
+A node queues a volume that has at most `repack_live_percent` (50) live bytes and that no purge has changed for
+`repack_delay` (1 minute); see configuration. With under 1% of its disk available, it waits for 5 s at most.
+It then rewrites at most one byte for each byte that it frees.
+
+Each node moves one volume at a time, the sparsest first, with two of its drives. A node with a single drive reads from
+another node instead. A repack gets only a drive that has been idle for twice `archive_mount_latency` plus 1 s, and loses it
+at once to a restore, an archive or a repair, which then waits at most for the end of one mount. Retiring is more urgent, and so is a repack
+with under 1% of the disk available: these queue for drives like a repair, and give them up after each 4 s of transfer or one larger copy.
+
+`firn status` shows the progress in its `Repack` line. `status --json` (under `archive`) and the metrics
+have `dead_bytes`, `volumes_to_repack`, `bytes_to_repack`, `volumes_with_repack_error` and `bytes_repacked`. The mounts and
+reads of a sparse volume's repack are not in `volume_mounts` and `bytes_read`, unless its node is full.
+
+### Imported volumes
+
+An imported volume is never repacked, changed or erased. It is listed once the node has catalogued one of its
+copies, at the import or else at a read or the periodic comparison with the shards, and only catalogued copies count.
+
+Retiring one scans the shards for the files that name it, at 50,000 files a second, and copies their objects to Firn's own
+volumes. Since they may have no checksum, it prefers the other node's copies. Afterwards you can remove the volume,
+and use its number again. With `--wait` this also holds if the node loses its catalog meanwhile.
+
+### What a crash cannot break
+
+1. The new copy has the id and the header of the old one. It is synced and read back before the catalog names it.
+2. A volume is erased only when the durable catalog names no copy on it, and no unidentified range. So each node keeps a verified copy throughout.
+3. The node then reports the new locations, by which the shards schedule restores. If a report is lost, or a location comes
+   from an older backup, the mover gets the current one from the node, and the restore is queued again for that volume.
+4. A catalog that is lost or rolled back finds the moved copies by scanning the volumes that it lacks.
+
+A copy that cannot be read, or whose header is damaged, is taken from another node.

@@ -74,3 +74,44 @@ The configuration's address took precedence over the map's, so a running mount n
 breaks the opposite case: `firn cluster up` selects new ports in the file only. So `firn node add` marks the node as moved,
 and callers alternate between both addresses after each failed attempt. Unmarked addresses of the map are never tried,
 because by then they may belong to another program.
+
+## The rules as of 0.4.0
+
+The [operator's guide](../docs/operators/upgrades.md) has the contract. These are the details behind it.
+
+### After `finalize`
+
+| An older program | Result |
+| --- | --- |
+| Starts on a data directory of the cluster | It exits with 1, names the level and writes nothing. |
+| Starts as a mount, or on an empty or old directory | The same, if a metadata node answers within a second. Otherwise a server exits at its first contact with a node, and a mount logs the refusal. |
+| Is still running | The nodes close its connections and refuse new ones. |
+| Restores a backup with records of the new level | It refuses the backup. So does a new program, if the cluster is below that level. |
+
+### How the level rises
+
+1. The leader of the map collects a new heartbeat from each node, and the sessions of each shard. If all have the level,
+   it commits a map that **requires** it.
+2. Before a node stores that map, it writes the level to its `identity.toml` and stops accepting bytes from older
+   programs. A node that has missed the map does the same during its first handshake with a node that has not.
+3. Once all nodes have stored the map, the leader commits one that **activates** the level. Only then does a shard's
+   leader give its log entries that level's command version, which the shard never lowers.
+
+So no record of a level reaches a disk that an older program could open. The journal has
+the alternatives.
+
+### Adding a level
+
+All versions are in `src/common/versions.h` and `versions.cc`. `command_rules.h` beside them names what each command version changes.
+
+1. Add a row to `kReleasedLevels`, a constant that names the level, and a row to the table in `docs/operators/upgrades.md`.
+2. If a logged command gets another effect, add a `CommandVersion` to that row and a rule to `command_rules.h`, and test
+   the rule where the command is applied. The state machine must not read the map.
+3. Before sending a new method or field that the receiver may not ignore, or writing a new record, check
+   `GetFeatureLevel(map)`. Raise the row's directory version for a new record, and its wire version for a change of frames.
+4. With each release, set `kLowestWireVersion` to the highest wire version of the previous one.
+
+A change of any `Transfer` function, which lists the state that a mount hands over, needs a new handover version instead of a level.
+
+`tests/system/test_upgrades.py` moves a loaded cluster between `firn` and `firn-next`, which is the same program with one
+more level that raises every version. The simulator finalizes under faults.

@@ -49,7 +49,7 @@ runs, so the variants ran at the same time. Even then, followers with the same c
 
 Huge pages gained 4 to 9% in each run, and raised resident memory from 160 to 215 MiB on the leader and from 90 to 113 MiB on
 the followers. jemalloc takes the option before `main`, so it would apply to every mount too, and its effect on a large store over
-days is unknown. It stays off; `docs/deployment.md` says how to turn it on for a metadata node.
+days is unknown. It stays off; `docs/reference/configuration.md` says how to turn it on for a metadata node.
 
 ## What is left
 

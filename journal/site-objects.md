@@ -22,3 +22,70 @@ earlier batches only if that is absent.
 
 With the example script and 2,000 objects of 4 KiB, at a load average above 100 on 32 cores: the import took 3.4 s with one `import-stat` for
 each object, and `firn hsm archive -r --wait` restored and archived all of them in 11.4 s.
+
+## The rules as of 0.4.0
+
+The [operator's guide](../docs/operators/import.md) has the contract. These are the details behind it.
+
+### Errors and interruptions
+
+| Event | Result |
+| --- | --- |
+| A bad line in a file | The whole file is checked first, so nothing is imported. The message names the line, the field and its value. |
+| A bad line in a pipe | The lines before it are imported. The message gives the value for `--skip-lines`. |
+| A pipe that ends without a newline | Its last line is refused, because it may be truncated. |
+| A volume is missing or ends before the copy does; an object is absent or has another size | A bad line. |
+| A node is draining, drained or removed | A bad line. |
+| The path exists with the same size and checksum or, for a line without a checksum, the same size and mtime | Counted as already imported, unless the file has changed since its import or its last archive. |
+| The path exists otherwise, or lies below something that is not a directory | Named and left as it is. The import goes on, and exits with 1. |
+| The importer or a server dies | A batch is one log entry, so each file exists completely or not at all. Run it again. |
+
+A second run creates again what users have renamed or deleted since the first; use `--skip-lines` once the tree is in use.
+
+### Imported volumes
+
+Volume `N` of a node is the file or symbolic link `imported/N` in that node's data directory. A copy is the bare content
+at its offset, as in an uncompressed tar file. Firn opens these files read-only and never deletes them.
+
+| Event | Handling |
+| --- | --- |
+| Import | The node adds the copy to its catalog without reading it. From then on scrubbing, repair and `fsck` cover it. |
+| Restore | The content is checked against the manifest's checksum. A bad copy is rebuilt from the other on one of Firn's own volumes. If none matches, reads fail with `EIO`. |
+| First restore of a file with one location, or with both in one failure domain although the cluster had another | An archive is queued, which replaces the copy by two new ones. The file cannot be released before that has ended. If it fails or is cancelled, the policy repeats it. |
+| The volume is absent or too short | Its copies are bad, and are rebuilt from the other location. The rest count as intact again once the volume is back. |
+| The volume cannot be opened, or `imported/` is empty or absent | The same, but no copy counts as lost, and a reader without another copy waits. To give the copies up, put an empty file in the volume's place. |
+| Purge | The copy leaves the catalog. Its bytes stay on the volume. |
+
+### Files without a checksum
+
+Computing checksums means reading the whole archive, so a manifest may leave them out. Firn then cannot notice damage
+that precedes its first read of a file: it takes the bytes of the copy that it reads for the file's content.
+
+| Event | Handling |
+| --- | --- |
+| Before the first read | Scrubbing and `fsck` find copies that are missing, truncated or unreadable. Such a copy is rebuilt from the other, which counts as the first read. |
+| First read | The checksum is computed and stored in the inode. Every later read of either copy is checked against it. |
+| First restore | An archive is queued, also with two locations, because nothing shows that the unread copy is the same. It replaces the imported copies by two verified ones. |
+| `firn hsm archive` of the stub | Restores it and then archives it, as for a stub with one location. |
+| Release | Refused until that archive has ended. If it fails or is cancelled, `firn hsm archive` or the policy repeats it. |
+
+### Synthetic volumes
+
+For tests, a `volume` of the form `synthetic-N` has no file: the archive node computes each byte from its position. Such
+a stub is restored through the same drives, movers and checksum as any other. A synthetic copy enters the catalog only
+when it is used, so `fsck` does not look for it there, and it is never scrubbed.
+
+```sh
+scripts/build client_load
+build/bin/client_load manifest --files 1000000 --archive archive-0 archive-1 | firn import --config /tmp/lab/firn.toml -
+```
+
+### Objects
+
+| Event | Handling |
+| --- | --- |
+| Restore | The node downloads the object without holding a drive, and checks its size and checksum before any byte is used. |
+| The store fails, or has neither another of the node's objects nor the last one that it restored | An outage: readers wait, and `firn status` shows the reason. |
+| The object is absent or has another size, twice, while another one is right. Or two downloads have the same wrong checksum | The second location is used, or the read fails with `EIO`. The node's log and `firn fsck` name it. A read 15 s later tries again. |
+| The manifest had a wrong key or checksum | Remove the file, and import the corrected line. |
+| Before a file's first restore | `firn fsck` asks for the size of each object that a file still needs, one call each. Only a restore checks the content. |

@@ -99,3 +99,29 @@ for the node table of a million, by itself:
 
 Not tried: sending the tables before the pause, and only the changed records during it. That would take the table's size out
 of the pause, at the cost of a mark in each function that changes a record.
+
+## The rules as of 0.4.0
+
+The [operator's guide](../docs/operators/upgrades.md) has the contract. These are the details behind it.
+
+### Replacing a mount
+
+| Command | Effect |
+| --- | --- |
+| `firn mount --reload DIR` | The mount starts this executable with its own options, environment and log, and hands over to it. The package and `systemctl reload firn-mount@NAME` run this. |
+| `firn mount --takeover --config FILE DIR` | This process becomes the mount, with the options that you give it. Only `--noatime` must stay as it was. |
+
+Both read the configuration and the certificates again. Descriptors, directory streams, mappings, working directories,
+held and awaited locks, and reads and page faults that wait for a restore all go on. A waiting read starts its
+`restore_timeout` again. A running `firn` command on the mount exits with 75, and the requests that it has queued stay.
+
+1. For about a second, the kernel gets nothing to cache, and the write buffer shrinks.
+2. The mount holds new requests until the running ones have ended and all writes are committed. If that takes over 0.6 s,
+   it serves them and tries again. After 20 s, as in an outage of a shard, the command exits with 75.
+3. It sends its state, and exits once the new process has confirmed it. If that process dies first, or stalls for
+   1.2 s, the old one goes on.
+
+The new process must be in the same user, PID, time and network namespaces, with the same user and at least the same
+capabilities, and must reach the cluster. Otherwise, for another cluster's mount, or for a bind mount or a read-only view of
+the mount, the command names the cause and changes nothing. Each release can take over from the previous one and hand back to it.
+The last step takes some milliseconds, plus up to 2 s for a million directories in the kernel on an overloaded machine.

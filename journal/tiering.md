@@ -98,3 +98,89 @@ recursive request reaches all shards within one report interval, and each would 
 request as pinned before it proposes it, and waits for the answer. Of two concurrent requests at least one sees the other.
 The remaining allowance goes into the log entry, because the state machine has no configuration. The price is up to two
 report intervals of 50 ms for each batch, and that a request above the limit may be granted less than the limit.
+
+## The rules as of 0.4.0
+
+The [operator's guide](../docs/operators/policies.md) has the contract. These are the details behind it.
+
+### The policy
+
+| Usage of the fast tier | Archives | Releases | Writers | Restores |
+| --- | --- | --- | --- | --- |
+| up to the high watermark | files unchanged for the quiet time | none | full speed | admitted |
+| above it | also every closed file, at once | least recently used first, over all shards, down to the low watermark | slowed | only for blocked readers |
+| full | the same | the same | wait up to 8 s for space, or `ENOSPC` | wait for space, or `ENOSPC` |
+
+Usage is Firn's resident file data plus admitted restores, without replication. The default capacity is the usage at which
+the first data node's disks reach their reserves of 1 GiB, as measured every second. That is a third of all disks, or less if the nodes or
+failure domains are too few or too uneven. `firn status` shows both. Neither it nor `df` shows more available space than the disks have, so other data on them counts as used in `df`.
+
+Disk space that the usage omits counts toward the watermarks too: partly overwritten chunks, removed chunks in shared segments, and
+those that a recovery retains. While only that space exceeds the high watermark, the policy passes over the files whose chunks
+would be retained as well.
+
+The policy never releases a file that is open, pinned, restored within the last minute, or flagged `norelease`. It releases files under
+`min_release_size` (64 KiB) only while the larger ones cannot bring the usage below the high watermark. Its releases pass the same checks as `firn hsm release`. While an archive node does not answer, it passes over the
+files that have a copy there. It does not archive files without data, or files
+flagged `noarchive`. After a failed or cancelled archive it tries again
+a minute plus the quiet time later.
+
+A write, a restore or an open counts as a use. Opens are recorded in batches, to about a minute. For a file under `min_release_size` only
+those count that update its `atime`.
+
+### Writers
+
+Above the high watermark, writers are slowed so that the archive can keep up. Together they start at the archive's write
+rate, or less if that would fill the tier before the first release. The rate falls with the free space, to 1 MiB/s for each
+mount. That delays one `write` by 0.5 s at most, whatever its size.
+
+Data that does not fit waits up to 8 s for the policy to free space, and then fails with `ENOSPC`. It fails sooner if
+nothing can be freed: no file can be archived or released, no mover runs, or too few archive nodes
+answer. If other data has filled the disks, it fails after their next measurement.
+
+Concurrent writers stay within a configured capacity, because each shard commits only into a share that the first shard has granted it.
+A commit that needs a larger share waits for it, up to 2 s on a nearly full tier. While the first shard does not answer, each shard goes by the
+others' last known usage, and together they can exceed the capacity.
+
+### Restores
+
+A restore starts only once the file's released bytes are reserved. Blocked readers are admitted first, then the oldest requests.
+A restore that does not fit makes the policy release other files.
+
+| The first waiting restore | Then |
+| --- | --- |
+| is larger than the capacity, or has not fit for 3 to 6 s beside the data that the policy may not release | It fails with `ENOSPC`, as does its reader. |
+| fits beside that data only above the high watermark | It is admitted there, also without a reader. |
+| has waited for 3 s | Smaller restores with a blocked reader pass it. |
+| has waited for `restore_grace_time` plus 15 s | None passes it for as long again, so that it does not starve. Then all smaller ones do for that long, and so on. |
+| waits for releases that need a silent archive node or shard | All smaller restores pass it. |
+
+Above the high watermark, a restore whose copies are all on silent archive nodes gives up its reservation until one of them answers.
+
+Programs that read a series of files get them ahead of time. When a mount reads two consecutive released files of a
+directory in the order of their names, it also requests those of the next 32 files that are on the same volume. They
+total at most 64 GiB, or 1/16 of a configured capacity.
+
+### Pins
+
+```sh
+firn hsm restore -r --pin 3d /mnt/firn/cmip6   # restores, and keeps the files resident for three days
+firn hsm state /mnt/firn/cmip6/tas.nc          # resident,archived,pinned:alice
+firn status /mnt/firn                          # Pinned  1.2 TiB: alice 1.0 TiB, bob 204.8 GiB
+firn hsm unpin -r /mnt/firn/cmip6
+```
+
+A pin needs only read access. It runs from the request, covers resident files too, and lasts 30 days at most. Each user has
+a pin of their own on a file, which a later request can extend. `firn hsm unpin` removes the caller's pins, and all pins if
+the caller is root. `firn hsm release` ends all pins of a file. They outlast a rewrite of the file, and a restore that fails.
+
+For a job's input, use a staging request. Its pins count toward the same limits, but end only with the request.
+
+| Limit | Default | Counts |
+| --- | --- | --- |
+| `pin_limit_percent` | 50% of the capacity | Each file once that has a pin or a user's flag |
+| `user_pin_limit_percent` | 25% | The files that one user has pinned, and that user's files with a user's flag. Root is exempt. |
+
+A file whose pin would exceed a limit is neither pinned nor restored, and the command exits with 1. The other files keep their
+pins. `--dry-run` reports the same. If a file grows beyond a limit, the write succeeds and the pin ends, unless it is root's. Over several shards,
+growing files can exceed a limit by what they gain in 1 s.

@@ -2,7 +2,7 @@
 
 **Found by** a model's independent test of the operator's tools.
 
-**Symptom.** Up to 511 lines before the failing one were not imported, against `docs/import.md`.
+**Symptom.** Up to 511 lines before the failing one were not imported, against `docs/operators/import.md`.
 
 **Cause.** Volumes were checked for a whole batch, which is sorted by name.
 

@@ -6,7 +6,7 @@
 
 #include "common/ids.h"
 
-// Volumes that Firn did not write and never changes; see docs/import.md. A copy on such a volume is the bare content,
+// Volumes that Firn did not write and never changes; see docs/operators/import.md. A copy on one is the bare content,
 // without a header or a trailer. A synthetic volume is an imported volume that has no file: its bytes are computed.
 // A site volume is an imported volume that is one object of the site's earlier archive, and so has one copy.
 namespace firn {

@@ -11,7 +11,7 @@ namespace firn {
 // "active", "draining", "drained" or "removed", or "unused" for an active server that holds nothing.
 std::string_view DescribeNodeState(const pb::ClusterMap& map, const pb::MapNode& node);
 
-// The output of `firn node list --json`; docs/membership.md lists the fields. `reports` are of all servers.
+// The output of `firn node list --json`. `reports` are of all servers.
 Json FormatNodeList(const pb::ClusterMap& map, const std::vector<pb::NodeReport>& reports);
 void PrintNodeList(const Json& list);
 

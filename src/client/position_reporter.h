@@ -7,7 +7,7 @@
 namespace firn {
 
 // Reports the position of the client's last change to the shard, which halts if it has lost the change. Only a shard
-// that has restarted can have lost it, and a restart fails the session's poll. See docs/history.md.
+// that has restarted can have lost it, and a restart fails the session's poll. See journal/metadata-history.md.
 class PositionReporter {
  public:
   PositionReporter(ShardRouter& router, ShardId shard) : router_(router), shard_(shard) {}

@@ -10,7 +10,7 @@
 #include "common/versions.h"
 #include "proto/cluster.pb.h"
 
-// Queries of the cluster map. docs/membership.md explains how it changes.
+// Queries of the cluster map. journal/membership.md explains how it changes.
 namespace firn {
 
 inline constexpr uint32_t kMapFormatVersion = 1;

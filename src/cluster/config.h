@@ -11,7 +11,7 @@
 
 namespace firn {
 
-// Where an archive node keeps its sealed volumes; see docs/archive-backends.md.
+// Where an archive node keeps its sealed volumes; see docs/operators/archive.md.
 struct ArchiveBackendConfig {
   enum class Kind { kSimulated, kCommand, kS3 };
 
@@ -100,7 +100,7 @@ struct ClusterConfig {
   uint64_t max_inline_file_size = 8 * kKiB;
   uint64_t inline_data_capacity = 4 * kGiB;
 
-  // The tiering policy; see docs/tiering.md.
+  // The tiering policy; see docs/operators/policies.md.
   uint64_t fast_tier_capacity = 0;  // Bytes of file data. 0 selects what the data nodes' disks hold.
   uint32_t high_watermark_percent = 85;
   uint32_t low_watermark_percent = 70;

@@ -10,7 +10,7 @@
 
 namespace firn {
 
-// The TOML form of ClusterConfig; see docs/configuration.md. Errors name the key and its value.
+// The TOML form of ClusterConfig; see docs/reference/configuration.md. Errors name the key and its value.
 
 // Parses and validates. Refuses unknown keys. `source_name` starts each error message.
 Result<ClusterConfig> ParseConfig(std::string_view text, std::string_view source_name);

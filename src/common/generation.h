@@ -3,7 +3,7 @@
 #include "common/ids.h"
 
 // Each restore and each accepted rollback begins a generation of a shard's history. The high bits of entry indexes, and
-// of the ids and versions that must not repeat, hold that generation. See docs/history.md.
+// of the ids and versions that must not repeat, hold that generation. See journal/metadata-history.md.
 namespace firn {
 
 inline constexpr int kEntryIndexBits = 48;

@@ -11,7 +11,7 @@
 #include "proto/common.pb.h"
 #include "proto/quota.pb.h"
 
-// What an inode counts for, and against whom. See docs/quotas.md.
+// What an inode counts for, and against whom. See docs/operators/policies.md.
 namespace firn {
 
 struct Account {

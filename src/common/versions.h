@@ -5,7 +5,7 @@
 
 #include "common/result.h"
 
-// All versions that programs of different releases must agree on. docs/upgrades.md explains how to add a level.
+// All versions that programs of different releases must agree on. journal/rolling-upgrades.md says how to add a level.
 namespace firn {
 
 namespace pb {

@@ -8,7 +8,7 @@
 
 namespace firn {
 
-// The disks of a data node: their states, their totals, and the choice of one for each write. See docs/disks.md.
+// The disks of a data node: their states and totals, and the choice of one for each write. See journal/data-disks.md.
 class DiskSet {
  public:
   DiskSet(const Environment& environment, ChunkIndex& index, ChunkHandlers& handlers);

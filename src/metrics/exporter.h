@@ -23,7 +23,7 @@ using FuseRequestCounts = std::map<std::pair<std::string, std::string>, uint64_t
 class CredentialStore;
 class ServerHost;
 
-// Serves a process's Prometheus metrics over HTTP, on threads of its own. docs/monitoring.md lists them.
+// Serves a process's Prometheus metrics over HTTP, on threads of its own. docs/operators/monitoring.md lists them.
 class MetricsExporter {
  public:
   struct Options {

@@ -11,7 +11,7 @@ namespace firn {
 
 // Keeps the latest position that a data or archive node has seen in each shard's history, and reports it to the shard,
 // which halts if it lacks that position. The records share the store of the node's index, so no deletion is durable
-// before the position that allowed it. See docs/history.md.
+// before the position that allowed it. See journal/metadata-history.md.
 class HistoryTracker {
  public:
   // The keys of the node's chunks or copies are `prefix`, a FID, and a log index times `index_multiplier`.

@@ -30,7 +30,7 @@ struct ManifestBatch {
   uint64_t first_line_number = 0;
 };
 
-// Parses the manifest of `firn import`; docs/import.md has the format. Blocks on `input`.
+// Parses the manifest of `firn import`; docs/operators/import.md has the format. Blocks on `input`.
 class ManifestReader {
  public:
   struct Options {

@@ -3,7 +3,7 @@
 #include "meta/membership/planner.h"
 
 // A feature level rises in two maps. The first only requires it, so each node that has stored that map refuses older
-// programs. The second activates it once all nodes have. See docs/upgrades.md.
+// programs. The second activates it once all nodes have. See journal/rolling-upgrades.md.
 namespace firn::meta {
 
 // `shard_clients` has the answer of each shard from the first on.

@@ -19,7 +19,7 @@ struct ShardLoad {
 };
 
 // Decides when an overloaded node passes a leadership to a peer, and which peers succeed a failed node. Does no I/O.
-// See docs/membership.md.
+// See journal/membership.md.
 class LoadPolicy {
  public:
   static constexpr Duration kInterval = 1s;

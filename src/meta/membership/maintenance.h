@@ -2,7 +2,7 @@
 
 #include "cluster/cluster_map.h"
 
-// The settings of `firn maintenance` in the cluster map. See docs/membership.md.
+// The settings of `firn maintenance` in the cluster map. See journal/membership.md.
 namespace firn::meta {
 
 // A failure leaves `map` unchanged.

@@ -9,7 +9,7 @@ namespace firn::meta {
 
 // Begins the term's branch of the history, and halts the shard while a storage node or a client has seen changes that
 // it lacks. After a cold start the shard serves only once the storage nodes and its clients have reported. See
-// docs/history.md.
+// journal/metadata-history.md.
 class HistoryService {
  public:
   // `predecessor_term` is that of raft::Replica::GetPredecessorTerm.

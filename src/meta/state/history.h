@@ -6,7 +6,7 @@
 #include "meta/state/shard_state.h"
 #include "proto/cluster.pb.h"
 
-// The shard's record of its own history, against which the claims of storage nodes are checked. See docs/history.md.
+// The shard's record of its own history, for checking the claims of storage nodes. See journal/metadata-history.md.
 namespace firn::meta {
 
 void ApplyHistoryCommand(ShardState& state, const pb::HistoryCommand& command);

@@ -1,4 +1,4 @@
-"""`firn changelog` (docs/change-log.md)."""
+"""`firn changelog` (docs/operators/policies.md)."""
 
 import base64
 import contextlib

@@ -1,4 +1,4 @@
-"""A drain that waits for the quarantine must move its items once a shard names them again (docs/membership.md)."""
+"""A drain that waits for the quarantine must move its items once a shard names them again (journal/membership.md)."""
 
 import time
 

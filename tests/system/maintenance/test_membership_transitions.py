@@ -1,4 +1,4 @@
-"""The cluster between the steps of a membership change (docs/membership.md)."""
+"""The cluster between the steps of a membership change (docs/operators/maintenance.md)."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""`safe-to-stop` in a cluster that began with one archive node (docs/membership.md)."""
+"""`safe-to-stop` in a cluster that began with one archive node (docs/operators/maintenance.md)."""
 
 import time
 

@@ -1,4 +1,4 @@
-"""A node that was drained and is in use again still has copies that no inode names (docs/membership.md)."""
+"""A node that was drained and is in use again still has copies that no inode names (docs/operators/maintenance.md)."""
 
 import time
 

@@ -1,4 +1,4 @@
-"""A restore keeps and reports all adopted files whose headers have one name, and chooses none (docs/backup.md)."""
+"""A restore keeps and reports all adopted files whose headers have one name, and chooses none (journal/backup.md)."""
 
 import itertools
 

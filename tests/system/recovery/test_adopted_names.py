@@ -1,4 +1,4 @@
-"""An adopted file has the name and the owner that it had when its copy was written (docs/backup.md)."""
+"""An adopted file has the name and the owner that it had when its copy was written (docs/operators/recovery.md)."""
 
 import os
 

@@ -1,4 +1,4 @@
-"""`firn backup create` and `firn backup restore`, following the runbook (docs/backup.md)."""
+"""`firn backup create` and `firn backup restore`, following the runbook (docs/operators/recovery.md)."""
 
 import contextlib
 import errno

@@ -1,4 +1,4 @@
-"""A backup that is taken after an earlier restore is as complete as the first one (docs/backup.md)."""
+"""A backup that is taken after an earlier restore is as complete as the first one (docs/operators/recovery.md)."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""Metadata that is empty, old or from another history destroys nothing (docs/history.md)."""
+"""Metadata that is empty, old or from another history destroys nothing (docs/operators/recovery.md)."""
 
 import json
 import shutil

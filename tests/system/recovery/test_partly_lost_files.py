@@ -1,4 +1,4 @@
-"""A restore keeps what is left of a file whose data is only partly stored (docs/backup.md)."""
+"""A restore keeps what is left of a file whose data is only partly stored (docs/operators/recovery.md)."""
 
 import errno
 import json

@@ -1,4 +1,4 @@
-"""Restores that are repeated, overlap, start early or run under mounts that stay up (docs/backup.md)."""
+"""Restores that are repeated, overlap, start early or run under mounts that stay up (docs/operators/recovery.md)."""
 
 import os
 import shutil

@@ -1,4 +1,4 @@
-"""The totals in the report of a restore (docs/backup.md)."""
+"""The totals in the report of a restore (docs/operators/recovery.md)."""
 
 import pytest
 

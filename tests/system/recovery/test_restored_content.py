@@ -1,4 +1,4 @@
-"""A restore returns the content that docs/backup.md gives for each file, also after Firn has rewritten or moved it."""
+"""A restore returns the content that journal/backup.md gives for each file, also after Firn rewrote or moved it."""
 
 import os
 import time

@@ -1,4 +1,4 @@
-"""An accepted rollback keeps the content of files, and can be undone (docs/history.md)."""
+"""An accepted rollback keeps the content of files, and can be undone (docs/operators/recovery.md)."""
 
 import errno
 import os

@@ -1,4 +1,4 @@
-"""Who notices that all metadata disks lack the last acknowledged change (docs/history.md)."""
+"""Who notices that all metadata disks lack the last acknowledged change (journal/metadata-history.md)."""
 
 import time
 

@@ -1,4 +1,4 @@
-"""Usage and quotas, through the mount. See docs/quotas.md."""
+"""Usage and quotas, through the mount. See docs/operators/policies.md."""
 
 import contextlib
 import errno

@@ -1,4 +1,4 @@
-"""Calls that leave a project's usage unchanged succeed at its limit. See docs/quotas.md."""
+"""Calls that leave a project's usage unchanged succeed at its limit. See docs/operators/policies.md."""
 
 import errno
 import os

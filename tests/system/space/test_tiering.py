@@ -1,4 +1,4 @@
-"""The tiering policy and the commands that steer and show it (docs/tiering.md)."""
+"""The tiering policy and the commands that steer and show it (docs/operators/policies.md)."""
 
 import contextlib
 import errno

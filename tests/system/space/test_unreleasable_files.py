@@ -1,4 +1,4 @@
-"""No unprivileged user can fill the fast tier with files that the policy may not release (docs/tiering.md)."""
+"""No unprivileged user can fill the fast tier with files that the policy may not release (journal/tiering.md)."""
 
 import errno
 import os

@@ -1,4 +1,4 @@
-"""`firn mount --takeover`: what programs have on a mount goes on in the next process. See docs/upgrades.md."""
+"""`firn mount --takeover`: what programs have on a mount goes on in the next process. See journal/takeover.md."""
 
 import errno
 import fcntl

@@ -1,4 +1,4 @@
-// Metadata that is empty, old or from another history, and wall clocks that are wrong. See docs/history.md.
+// Metadata that is empty, old or from another history, and wall clocks that are wrong. See docs/operators/recovery.md.
 #include <set>
 
 #include "admin/fsck.h"
