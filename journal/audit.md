@@ -1,7 +1,7 @@
 # The independent audit
 
 The audit was written from the requirements and the manual, without the product's own checkers. `docs/guarantees.md` lists
-the promises, and `docs/audit.md` describes the tool.
+the promises, and `docs/design/testing.md` describes the tool.
 
 ## Promises and their coverage
 
@@ -618,3 +618,59 @@ The short audit at 561783a3 found an `unlink` that succeeded on a name that no s
 That is wrong for `open(O_CREAT)`: the kernel follows `CREATE` with a `GETATTR` for its permission check, and a caller that gets no CPU in between meets the aborted connection there.
 The run's history was not kept, so this was tested apart, by killing a mount under 32 creating threads. On an idle machine none of 28 creates with `ENOTCONN` had left a file. With the callers starved at the kill, 28 of 160 had.
 The checker now allows both outcomes for those two operations only, and only within the call.
+
+## The workloads, resource limits and faults in 0.4.0
+
+| Workload | Calls | Checked by |
+| --- | --- | --- |
+| `names` | create, unlink, rename, link, stat, readdir and read on 24 names in 3 directories. The files start out released, and are being restored. | A search for a linearization; each file's content follows from its inode number |
+| `tree` | mkdir, rmdir and directory moves in a small tree, also in open and working directories while they are moved | The same search; `getcwd` must give the new path within 60 s |
+| `modes` | chmod, fstat, setxattr and getxattr of a directory, and lookups in it by another user | The same search |
+| `data` | write, append, truncate, fsync, fstat and read on shared files, some through descriptors that stay open, half of them around the inline size, while `firn hsm` archives, releases, restores and cancels | Each byte names its write, which must be one that a local disk allows. A write counts from its return, or from its `close` if its mount is faulty or in an outage |
+| `job` | The main job's mix of stat, create, rename and unlink, alternating between two mounts, in 8 directories that are archived, released and restored in a loop. Each process has its own names. | The same search, and the content of each remaining file |
+| `locks` | Increments of two counters under `flock` and `fcntl` locks, for the whole run | No value is read twice, and none decreases |
+| `undelete` | `firn rm -r` of half of an archived project, and `firn undelete -r` before, during or after the purge | Files come back with their content and new FIDs, and all of them within `purge_delay`. `firn path` and `firn quota report` match the tree |
+| `quota` | Two files are written until a project's limit refuses them, while duplicates of their descriptors are closed | Every byte that `write` has counted is stored, or `fsync` fails. The files stay within the limit |
+| `volumes`, `backups` | `firn volume repack` and `retire` of a random volume; `firn backup create` every 10 s | The commands succeed, and all other checks hold meanwhile |
+| `restores` | One restore for each file, and `firn rm -r` of half of them meanwhile. Runs alone, for the first fifth, at most 90 s. | Acknowledged requests take effect, and the counters match exactly |
+
+The races move to new directories every 5 s. After 120 s a directory is read whole and then removed, and no later listing
+may show it. Those of the first 20 s and those of `restores` stay. At the end the audit runs `firn fsck --verify-content`,
+reads everything that is left, removes it, and expects an empty cluster that has deleted its segments and volumes.
+Then it wipes all metadata nodes, restores the last backup, deletes the files that the report lists as partly lost, and repeats the `fsck` and the removal. It does that twice, and no inode
+number may be issued after both.
+
+### Resources
+
+A restart hides a leak. So a run of 1,290 s or more has a *steady period*, the first three quarters of the races, in which
+one process of each role is paused and cut off but never killed, wiped or rolled back. All processes are sampled every 5 s.
+The median of the period's last quarter may exceed that of its second quarter by this much:
+
+| Resource | Allowed growth |
+| --- | --- |
+| A process's resident memory; descriptors; threads | 10%, plus 16 MiB; 16; 4 |
+| A node's disk use | 20% plus 32 MiB |
+| Leases; open handles; sessions | 25%, plus 200; 32; 16 |
+| Files; directories | 10%, plus 200; 50 |
+| Orphans, temporary files, pending purges | 25% plus 200 |
+
+Leaders still change, which discards their state; `--only none` shows whether that grows. The audit's volumes have 16 MiB,
+and it retires some, so it does not show the space that partly purged volumes keep in a busy library.
+
+### Faults
+
+One at a time, for 0.3 to 8 s, up to 15 s for a slow or half-connected process, or up to 35 s for a mount.
+The next starts once `firn status` shows no pending repair.
+
+| Kind | Roles |
+| --- | --- |
+| `kill`, `pause`, `cut_off` | All |
+| `cut_outgoing`, `cut_incoming`, `cut_link` (from one other process), `roll_back` | `meta`, `data`, `archive` |
+| `slow_link` (200 ms of delay, 10% loss or 10 Mbit/s), `slow_cpu` (stopped for 90% of the time) | Servers and mounts |
+| `full_disk` (needs `scripts/build all`), `corrupt` (a flipped bit in a table file) | `meta`, `data` |
+| `cut_clients` (only the other metadata nodes reach it) | `meta` |
+| `snapshot` (a pause in which its directory is copied for a later `roll_back`) | Servers |
+| `wipe` | Servers and movers |
+| `pause_majority` | `meta` |
+| `takeover`, which may only end a running `firn` command with status 75 | `mount` |
+| `kill_all` | All processes at once, except those that the steady period keeps running |

@@ -87,3 +87,52 @@ guest was so starved that no call of a stress test completed. With one worker, 8
 - `test_large_reads_survive_closing_other_descriptors_during_their_prefetch` gets `ETIMEDOUT`. It had passed on an earlier build, and an idle host has not been tried.
   If it fails there too, suspect the avoidance of slow data nodes.
 - `test_two_hosts_redirect_to_one_file_at_once[isolated]`: a write fails. The likely cause is that an emulated `echo` outlasts the 0.5 s for which a recall is delayed.
+
+@RERUN@
+
+## Repeating the runs
+
+All need root. Build the suites outside this repository.
+
+### pjdfstest
+
+Build [pjdfstest](https://github.com/pjd/pjdfstest), then run `scripts/test --system -- -k pjdfstest --pjdfstest=DIRECTORY`.
+
+### xfstests
+
+1. Start two clusters, for the test and scratch file systems.
+2. Install a helper `mount.fuse.firn` that runs `mount.firn firn DIRECTORY -o config=FILE` with the cluster that its first
+   argument names. xfstests tells the file systems apart by their source, which for Firn is always `firn`, so the helper
+   must preload a `mount` function that replaces the source.
+3. In `_fs_type` of `common/rc`, map `fuse.firn` to `fuse`.
+4. Set `FSTYP=fuse`, `FUSE_SUBTYP=.firn`, `TEST_DEV`, `TEST_DIR`, `SCRATCH_DEV` and `SCRATCH_MNT`.
+5. Run `./check -g generic/quick -E FILE`, where `FILE` lists the tests that use block devices, swap, kernel modules,
+   cgroups, huge pages, `drop_caches` or other kernel settings.
+
+The cleanup of generic/394 raises a hard limit, so it needs `CAP_SYS_RESOURCE`.
+
+### fsx
+
+Use the fsx of xfstests. Its `-c` option closes and reopens the file, and drops the kernel's caches in between. In
+`docloseopen`, replace that command by `firn hsm archive --wait FILE && firn hsm release FILE`, skipped for an empty file.
+Then run `fsx -c 40 --duration=40 FILE` with each of these options:
+
+| Options | Covers |
+| --- | --- |
+| none, and `-e 1 -X` | Reads, writes, mappings, truncation, holes and `copy_file_range` |
+| `-l 9000 -o 3000`, `-l 12000000 -o 2000000` | Inline files, and files of several chunks |
+| `-A`, `-U`, `-Z -R -W -r 4096 -w 4096` | AIO, io_uring and `O_DIRECT` |
+
+### Another kernel
+
+Boot it under `qemu-system-x86_64` without a network, with the host's `/usr`, `/etc` and this tree shared over 9p, and an
+ext4 disk for `TMPDIR`. Load `fuse`, bring `lo` up, and run:
+
+```sh
+/usr/bin/python3 -m pytest --build-directory=build --small-clusters -m "not load" -n 4 --dist loadfile \
+  tests/system/{applications,locks,mappings,names,permissions,reads,restores,writes}
+```
+
+Without KVM, programs run about ten times slower, so give the guest six idle cores. `--small-clusters` uses one metadata
+server and one data node, because an idle default cluster already takes more than one emulated core.
+On a busy host, omit `-n` and add `-o timeout=1000`, because a test's timeout includes the setup of its module.

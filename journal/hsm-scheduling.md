@@ -60,3 +60,55 @@ over 8 drives. Runs with fixed seeds, on a busy machine:
 
 So such shares come from the dataset. (The load deletes 3% of the files, which is how a run can beat its largest volume.)
 The report now prints both times. The formula stays, since an archive that balanced its volumes could do better.
+
+## The resulting rules in 0.4.0
+
+The scheduler runs on the leader of shard 1 and has no durable state. Shards report totals for each user and volume (the oldest 32 for each
+pair of nodes),
+and movers long-poll it for assignments. An assignment is one drive and one volume to read, or one drive on each of
+two nodes to archive one user's files of one shard. After a failover, the movers' polls tell the new scheduler what is
+running. While shard 1 has no leader, running assignments go on and none starts.
+
+A mover sweeps its volume once, in offset order. It claims from all shards one window (0.2 s of transfer) at a time,
+and takes the restores of blocked readers first. It claims the others only once the volume is mounted. A reader
+costs the sweep a seek away and one back, so after such a detour it collects further readers for 8 *S*, where *S* is the time
+of a full seek. Archives are written directory by directory.
+
+Restored chunks below 1 MiB wait up to 100 ms to share a sync on the data nodes, unless their claim has a blocked reader.
+
+Work gets drives in this order, and preempts running work that is lower in it. *T* is the mount latency plus 0.5 s.
+
+| | Work | |
+| --- | --- | --- |
+| 1 | a starved user | One whose restores have had no drive for 4 *T*, or whose archives have had none for 12 *T*. One assignment at a time has this priority, for 3 *T*, and the user who has waited longest is next. |
+| 2 | blocked readers, within their share | A reader on a volume that is being read joins that sweep. |
+| 3 | bulk restores, and the other blocked readers | First the volumes that have both, and a second drive for one that would otherwise end 2 *T* after its user's others. |
+| 4 | archives | |
+| 5 | a further drive for work that has one | The other copy's volume, if more than *T* of transfer remains and the requests are 0.5 s old. |
+
+Within a priority, the user with the fewest drives goes first, and then the oldest request. A long sweep counts as
+older by its transfer time, so that the drives finish together, and a mounted volume has a bonus. An idle scheduler collects
+bulk requests for an eighth of a mount before it chooses. It preempts the oldest sweep, but spares one with large files. If a preempted
+drive is not free after 2 *T*, it preempts another. An archive also gives way to a restore from the volume that it is appending to. A preempted mover returns its claims at once. It keeps those of blocked readers, as of their last renewal, and those on their fourth or
+later attempt, so that a large file finishes. An archive node that does not answer for 2 s loses its work to the other. A restore that
+was running before stays until its mover has received nothing for 3 s, because it may only have filled a narrow link.
+
+### The readers' share
+
+An assignment for blocked readers counts toward `reader_drive_percent` until it ends, or for 2 *T* + *S*. The share is at
+least two of four or more drives. Users take turns, and each user's oldest reader is next. So a mounted volume is read for
+long enough to pay for its mount, however many readers wait.
+
+| A reader whose volume is | Waits for a drive at most |
+| --- | --- |
+| not mounted, as one of *n* readers of a user, on a share of *k* drives | *n* / *k* × (2 *T* + *S*) |
+| being read | for the file in progress, and for up to 8 *S* if the sweep has just served another reader |
+
+### Placement
+
+Among the pairs of archive nodes in different failure domains, the scheduler takes one with space for the largest queued
+file plus 1 GiB or, if there is none, the one with the most space. The copies of a drained node are also rebuilt in another
+domain than their twins, and on a node with space, if there is one.
+
+After a failed write, sync or read-back, a node is chosen only if no pair without it remains. That lasts 30 s, and doubles with each
+relapse up to 10 minutes. `firn status` shows the node's `Write error` (`last_write_error` in JSON) until it has stored a copy again.

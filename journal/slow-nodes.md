@@ -3,7 +3,7 @@
 2027-01-08. On 11 machines, a crash or pause of any node stalled calls for at most 3.4 s. A metadata node that sent 200 ms late
 kept its shards, showed as healthy, and left 8% of the rate. One that was cut off from the clients only caused 22,849 errors,
 and one that was cut off from the movers stopped restores. Raft notices only silence between its own members.
-[docs/replication.md](../docs/replication.md#slow-nodes) has the rules that resulted.
+[docs/design/replication.md](../docs/design/replication.md#slow-nodes) describes the result.
 
 ## Who is slow
 
@@ -96,3 +96,51 @@ call took 2.0 s. That queue is the probable source of the 10.7 s, which did not 
 
 A killed leader costs less than one that is cut off, because its connections are reset: the slowest call was 0.55 to 0.66 s
 in the closed loop, and 0.93 s in an open loop of 3,200 a second.
+
+## The resulting thresholds in 0.4.0
+
+A node that is slow but alive would keep its shards, and slow every client. So each metadata node measures itself about ten
+times a second, and exchanges the results with the nodes with which it shares a group. Each figure covers the last 30 samples.
+
+| Reason | Measured | Slow above four times the peers' median, plus |
+| --- | --- | --- |
+| `slow_network` | The mean round trip to its median peer | 5 ms, and four times the delay of its first event loop |
+| `slow_network` | The share of TCP segments that are lost, in the worse direction, times 200 ms | 5 ms, which is 2.5% |
+| `slow_network` | How many archive nodes do not answer its probes within 1 s | Slow if a healthy peer reaches more of them |
+| `slow_disk` | The median write and sync of the log | 20 ms, and four times the delay of its busiest event loop |
+| `slow_cpu` | How late timers fire on its least delayed event loop | 10 ms |
+
+A node that is slow for 4 s is **impaired**, as is one that has no descriptors for further clients (`refuses_clients`)
+or a nearly full disk (`full_disk`). It
+
+- hands each group that it leads, the cluster map too, to a healthy voter, and steps down after 1 s if that one has not caught up;
+- stands for election only after 1.5 s without a leader, so it leads only if no other replica can;
+- gets no shard back until it has not been slow for 10 s. Each relapse doubles that time, up to 10 minutes.
+
+Nothing moves if all nodes are slow, or if no other voter is healthy. A slow follower delays no commit while the other is healthy.
+A link that is only narrow looks healthy without a leader's traffic, so such a node is tried again after each of these intervals.
+
+### Busy nodes
+
+A node on which a shard's requests have queued for over 20 ms on average, for 10 s, is **busy** until its request rate has
+halved. Every 10 s of overload it passes on the one leadership that best evens out its rate and a follower's, if both then
+have under 90% of its present rate. In the 10 s after it has taken over another node's shard, 2 s of overload suffice.
+
+Each node names a successor for each of its shards with over 100 requests a second, chosen to even out the followers' rates.
+If the node fails or is slow, those take over. Another follower that wins the election passes the shard on at once.
+
+Leadership returns to the preferred leader once all voters have been current for `leader_balancing_delay` and none of the
+shard's clients is silent, unless that node is impaired or busy: one shard a second for each event loop.
+
+### Unreachable leaders
+
+A caller whose request to a node times out stops calling that node, and probes it up to twice a second while it has requests for it.
+If a follower still names that node as the leader, requests go through the follower until a probe is answered. This holds
+for every method of a leader, so for a mount's sessions and revocations, and for movers, data nodes and archive nodes.
+
+The follower passes on the role in the caller's certificate, and the leader checks that role. A forwarded request costs one
+further round trip. That of a client waits in the leader's admission queue like any other.
+
+If calls to two different nodes time out within 2 s, the caller takes its own link to be congested. Its attempts and probes then get 6 s
+more, because a repeat would only queue behind the answer. That ends with any answer within 20 ms, or 5 s after the last timeout, or the last answer that took over 500 ms.
+A partition looks the same, so the caller probes its link every 250 ms during that extra time, and repeats the attempt after a fast answer.

@@ -2,7 +2,7 @@
 
 2027-01-08. Only metadata nodes judged their own speed ([slow-nodes.md](slow-nodes.md)). The scheduler gave half of all restores to an archive
 node or a mover for as long as it answered at all. A mover that was cut off from an archive node was worse than that: its jobs failed
-quickly, so it was always the least busy one, and got them again. [docs/coordinator.md](../docs/coordinator.md#slow-routes) has the rules that resulted.
+quickly, so it was always the least busy one, and got them again. [docs/design/restores.md](../docs/design/restores.md#scheduling) describes the result.
 
 ## Archive nodes and movers
 
@@ -59,3 +59,20 @@ until the scheduler logged a slow route:
 | Archive | 90 | 88; 5 | 87; 5 | 71; 7 |
 
 Why the narrow mover took 20 s to be noticed is not known. The scheduler had just moved to another node.
+
+## The resulting thresholds in 0.4.0
+
+A *route* leads from an archive node through a mover to the data nodes. Each mover probes each archive node, and the replicas of a
+random chunk, up to ten times a second. A round trip under 40 ms counts as no delay, and no answer as 250 ms. A route is slow once the
+mean of its last 30 samples has been over four times that of the best route, plus 10 ms, for 4 s.
+
+| Case | Effect |
+| --- | --- |
+| A route becomes slow | Its assignments are aborted. New ones go to another mover, if that has a fast route. |
+| All routes of an archive node are slow | Restores read the other copy, if its node is reachable and not slow. New copies go to other nodes, if two remain. |
+| A read, write or sync of an archive node's disk has not returned for 10 s | Its assignments are aborted, and it counts as slow (`slow_disk`) until that call returns. |
+| All routes of a mover are slow | It also gives up the restores that it has read and not yet stored. |
+| All routes are equally slow | None |
+
+A route is used again after 10 s without delay. Each relapse doubles that time, up to 10 minutes. `firn status` names a
+slow node.

@@ -1,7 +1,7 @@
 # Split directories
 
 2027-01-10. One directory was one shard, and so one thread: 3,000 library clients reached 32,000 operations a second in it, however many
-cores the cluster had. [The design](../docs/split-directories.md) gives a directory hidden partitions on other shards, once, and moves no name.
+cores the cluster had. [The design](../docs/design/architecture.md#split-directories) gives a directory hidden partitions on other shards, once, and moves no name.
 
 ## Decisions
 

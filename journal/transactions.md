@@ -68,3 +68,11 @@ An independent review, by a model that wrote neither the commit protocol nor its
 
 In both protocols only the coordinator's inodes have a cause. The freshness of a participant's times rests on other
 calls having seen them.
+
+## Fairness of the directory-move lock
+
+The oldest call gets the lock. If its names
+have changed while it waited, the client looks them up and retries without losing its position. From the second retry on,
+the shard reserves the lock for that call for up to 150 ms, so other moves cannot starve it. A call first asks for the lock
+once the shards that it needs have answered, so that it does not hold the lock while it waits for a dead one. The lock is
+exclusive for 2 s. After that other moves proceed, except those into the holder's directory or below it, which wait for its decision.

@@ -45,7 +45,7 @@ All are from reading, unless the row says otherwise.
 | The test of caller inspection skips itself if calls are slow. The test of a killed mount also passes without the process that aborts its connection | `bugs/killed-mount-never-exits.md` |
 | A running restore's chunks are not repaired. A stub's new copy gets no name if the search of its directory takes over 2 s | |
 | Mappings and `sendfile` can show old bytes for a moment if their own mount is slow or busy with the file. A reader that gets no CPU between taking a page and reading the size can copy padding | `page-cache.md` |
-| `st_blocks` is too high while the count of one call's removed extents takes over 2 s, which needs millions of them | `docs/storage.md` |
+| `st_blocks` is too high while the count of one call's removed extents takes over 2 s, which needs millions of them | `order-of-waits.md` |
 | A rollback of one shard that undoes the `chmod` of a directory opens what was written below it on other shards. No record survives, so no fix is possible | `bugs/partial-rollback.md` |
 | An undelete that no archive node has recorded is undone by a restore, with a warning. A name hint is outdated if another mount renamed an open empty or released file in a directory on another shard | `recovery-acceptance.md` |
 | Three replicas that all lack records give no checkpoint and no backup, and no command repairs them | `key_value_store.md` |

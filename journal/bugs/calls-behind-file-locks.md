@@ -10,7 +10,7 @@ page took 40, 60, 80 and 100 s. And 13 of 32 throttled writers of one file got `
 and lets a removal wait for the file's lock with the directory's. The estimate of lock queues saw none of that, but counted the throttle's
 sleeps as a fault.
 
-**Fix.** `docs/locking.md`, "Kernel locks", has the rules, and `InodeLockMonitor` applies them.
+**Fix.** `../order-of-waits.md`, "Calls behind a busy file", has the rules, and `InodeLockMonitor` applies them.
 
 | Option | Outcome |
 | --- | --- |

@@ -12,7 +12,7 @@
 #include "io/task.h"
 #include "proto/archive.pb.h"
 
-// The records of a volume file; see docs/formats/volumes.md.
+// The records of a volume file; see docs/reference/formats.md.
 namespace firn {
 
 inline constexpr uint32_t kVolumeFormatVersion = 1;

@@ -9,7 +9,7 @@
 
 namespace firn {
 
-// Accounts for the bytes of a node's own volumes that its catalog does not know; see docs/formats/volumes.md.
+// Accounts for the bytes of a node's own volumes that its catalog does not know; see docs/reference/formats.md.
 class VolumeRecovery {
  public:
   VolumeRecovery(Catalog& catalog, VolumeDevice& device) : catalog_(catalog), device_(device) {}

@@ -9,7 +9,7 @@
 namespace firn::backup {
 
 // A directory of numbered backups that share their pages. All calls block, and any thread may call the const ones.
-// See docs/formats/backup.md.
+// See docs/reference/formats.md.
 class BackupDirectory {
  public:
   enum class Mode { kRead, kWrite /* Creates the directory, and excludes all other users of it. */ };

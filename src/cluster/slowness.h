@@ -9,7 +9,7 @@
 #include "proto/meta_admin.pb.h"
 #include "rpc/network.h"
 
-// Decides from measured delays whether a node is slow. Does no I/O. See docs/replication.md.
+// Decides from measured delays whether a node is slow. Does no I/O. See docs/design/replication.md.
 namespace firn {
 
 inline constexpr size_t kWindowCapacity = 30;

@@ -10,7 +10,7 @@
 
 // A copy chunk holds bytes that a compaction or a reclamation has copied from other chunks, which are then deleted. Its
 // trailer describes those bytes, so that a restore of metadata that names the deleted chunks finds them. Its nonce is a
-// hash of the trailer, so no file content can pass for one. See docs/formats/chunks.md.
+// hash of the trailer, so no file content can pass for one. See docs/reference/formats.md.
 namespace firn {
 
 // Leaves space for a trailer with kMaxBatchSize ranges.

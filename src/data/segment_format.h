@@ -10,7 +10,7 @@
 #include "common/result.h"
 #include "proto/data.pb.h"
 
-// The records of a segment file; see docs/formats/chunks.md.
+// The records of a segment file; see docs/reference/formats.md.
 namespace firn {
 
 inline constexpr uint32_t kChunkFormatVersion = 1;

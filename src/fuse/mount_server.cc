@@ -74,7 +74,7 @@ Task<> MountServer::FinishStartup() {
   if (options_.invalidates_only_times && co_await expiry_probe_.KeepsOnlyPermissions()) {
     kernel_cache_.GetDirectoryTimes().EnableInvalidation();
   } else {
-    spdlog::info("each path through a changing directory will cost two more requests; see docs/architecture.md");
+    spdlog::info("each path through a changing directory will cost two more requests; see docs/design/kernel.md");
   }
   if (options_.on_ready) options_.on_ready();
 }

@@ -11,7 +11,7 @@
 namespace firn::mover {
 
 // A file that is being archived, as the object that the archive stores: its bytes or, if it has holes, its data ranges
-// followed by their lengths. See docs/formats/volumes.md.
+// followed by their lengths. See docs/reference/formats.md.
 class ClaimedFile {
  public:
   // Reads the whole layout of a file with holes. Fails with FILE_TOO_LARGE if the file has more than

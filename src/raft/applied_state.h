@@ -5,7 +5,7 @@
 #include "io/key_value_store.h"
 #include "raft/core.h"
 
-// The replica's own keys in the store; see docs/formats/wal.md.
+// The replica's own keys in the store; see docs/reference/formats.md.
 namespace firn::raft {
 
 // Lower keys belong to the replica.

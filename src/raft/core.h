@@ -55,7 +55,7 @@ struct AppendDelegation {
 };
 
 // One replica's Raft protocol as a state machine without I/O. After any input, the driver takes the outputs.
-// docs/replication.md gives the rules for incarnations, and why they are safe.
+// docs/design/replication.md gives the rules for incarnations, and why they are safe.
 class Core {
  public:
   enum class CheckpointAction { kIgnore, kBegin, kContinue };

@@ -8,7 +8,7 @@
 #include "common/result.h"
 #include "proto/raft.pb.h"
 
-// The bytes of a write-ahead log segment; see docs/formats/wal.md.
+// The bytes of a write-ahead log segment; see docs/reference/formats.md.
 namespace firn::raft {
 
 inline constexpr uint64_t kSegmentHeaderSize = 32;

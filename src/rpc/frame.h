@@ -10,7 +10,7 @@
 #include "common/versions.h"
 #include "rpc/network.h"
 
-// The messages inside a TLS connection; see docs/formats/wire.md.
+// The messages inside a TLS connection; see docs/reference/formats.md.
 namespace firn {
 
 inline constexpr size_t kFrameHeaderSize = 23;

@@ -1,1 +1,1 @@
-"""Records what clients send and get back while processes fail, and checks the record. See docs/audit.md."""
+"""Records what clients send and get back while processes fail, and checks the record. See docs/design/testing.md."""

@@ -1,4 +1,4 @@
-"""Fixtures of the system tests. docs/testing.md describes them."""
+"""Fixtures of the system tests. docs/design/testing.md describes them."""
 
 import contextlib
 import os

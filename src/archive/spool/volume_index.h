@@ -5,7 +5,7 @@
 
 #include "archive/catalog.h"
 
-// The index that the back end holds beside each volume; see docs/formats/volumes.md.
+// The index that the back end holds beside each volume; see docs/reference/formats.md.
 namespace firn {
 
 class VolumeIndexWriter {

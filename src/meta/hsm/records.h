@@ -7,7 +7,7 @@
 #include "meta/state/archive_state.h"
 #include "meta/state/shard_state.h"
 
-// The coordinator's stored records; docs/formats/hsm.md lists them.
+// The coordinator's stored records; docs/reference/formats.md lists them.
 namespace firn::meta::hsm {
 
 // ---- Archive objects

@@ -8,7 +8,7 @@
 #include "proto/meta.pb.h"
 #include "proto/meta_state.pb.h"
 
-// The stored form of an inode; see docs/formats/shard.md. Most files of a large namespace are idle released stubs,
+// The stored form of an inode; see docs/reference/formats.md. Most files of a large namespace are idle released stubs,
 // which take half the bytes of a pb::Inode.
 namespace firn::meta {
 

@@ -6,7 +6,7 @@
 #include "common/function.h"
 #include "common/result.h"
 
-// The unit in which a backup transfers and stores a shard's records. See docs/formats/backup.md.
+// The unit in which a backup transfers and stores a shard's records. See docs/reference/formats.md.
 namespace firn::meta {
 
 void AppendPageRecord(std::string& page, std::string_view key, std::string_view value);

@@ -6,7 +6,7 @@
 namespace firn::sim {
 
 // The model of one kernel's FUSE file system, with the mount's options: default_permissions, AUTO_INVAL_DATA and
-// PARALLEL_DIROPS, and no writeback cache. All callers are the superuser. docs/simulation.md lists what it omits.
+// PARALLEL_DIROPS, and no writeback cache. All callers are the superuser. docs/design/testing.md lists what it omits.
 //
 // Each system call returns 0 or an errno. Paths are relative to the mount's root.
 class KernelModel {

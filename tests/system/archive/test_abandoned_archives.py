@@ -1,4 +1,4 @@
-"""An archive attempt that can no longer complete gives up its volumes. See docs/coordinator.md."""
+"""An archive attempt that can no longer complete gives up its volumes. See docs/design/restores.md."""
 
 import concurrent.futures
 import contextlib

@@ -1,4 +1,4 @@
-"""A metadata node restarts after the deletion of its replica of a shard (docs/formats/wal.md)."""
+"""A metadata node restarts after the deletion of its replica of a shard (docs/reference/formats.md)."""
 
 import time
 from pathlib import Path

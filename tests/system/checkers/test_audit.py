@@ -1,4 +1,4 @@
-"""A short run of the audit (docs/audit.md), and histories with planted faults that its checker must refuse."""
+"""A short run of the audit (docs/design/testing.md), and histories with planted faults that its checker must refuse."""
 
 import dataclasses
 

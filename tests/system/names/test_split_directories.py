@@ -1,4 +1,4 @@
-"""Directories whose names are spread over shards (docs/split-directories.md)."""
+"""Directories whose names are spread over shards (docs/design/architecture.md)."""
 
 import errno
 import json

@@ -6,6 +6,7 @@ import re
 from pathlib import Path
 
 # The rows of a `--durations-file` that took long. Only the order of the tests depends on it.
+# After a whole run: awk '$1 >= 10' build/test_durations.tsv | sort -k 3 >tests/system/long_tests.tsv
 LONG_TESTS_PATH = Path(__file__).parents[1] / "long_tests.tsv"
 
 

@@ -1,4 +1,4 @@
-"""A stopped cluster in a tar file, with a description of its content. See docs/formats/README.md."""
+"""A stopped cluster in a tar file, with a description of its content. See docs/reference/formats.md."""
 
 import hashlib
 import json

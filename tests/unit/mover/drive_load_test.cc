@@ -98,7 +98,7 @@ class DriveLoadTest : public HsmClusterTest, public testing::WithParamInterface<
         "{} volumes in {:.0f} s: {:.1f}% of the limit, {} mounts; {} blocked reads waited {:.0f} s on average and "
         "{:.0f} s at most\n",
         volumes.size(), duration.count(), 100 * limit / duration, mount_count, waits_.size(), mean_wait, max_wait);
-    // The bound of docs/coordinator.md, for a share of two drives.
+    // The bound of docs/design/restores.md, for a share of two drives.
     const Seconds turn_time = 2 * (mount_time + 500ms) + config.archive_full_seek_time;
     EXPECT_LE(max_wait, ((reader_count / 2 + 1) * turn_time).count());
     EXPECT_GE(waits_.size(), reader_count);
