@@ -88,7 +88,18 @@ guest was so starved that no call of a stress test completed. With one worker, 8
   If it fails there too, suspect the avoidance of slow data nodes.
 - `test_two_hosts_redirect_to_one_file_at_once[isolated]`: a write fails. The likely cause is that an emulated `echo` outlasts the 0.5 s for which a recall is delayed.
 
-@RERUN@
+## On 0.4.0
+
+2027-01-10, on 192656fa with Linux 7.3 and libfuse 3.18.2, at a load average near 100. xfstests and Linux 6.1 were not run again.
+
+| Suite | Result |
+| --- | --- |
+| pjdfstest 85a8aea | 8,770 checks of 238 scripts pass |
+| fsx of xfstests 51346b3c, with the options below but `-U` | 2,960 to 8,138 operations in each run of 40 s, without a failure |
+| fsx with `-U` | 4 of 5 runs failed after 60 to 2,281 operations: a read gave `EFAULT`. The fifth ran under `strace`. No byte was wrong |
+
+The mount logs that the read's buffer "may be a shared mapping of a Firn file", although fsx unmaps the file before its next operation. So the known issue of io_uring is wider than its
+test. The cause was not found. `HasWritableMapping` answers yes if it cannot open the thread's `maps`, which would fit a worker thread of io_uring that has exited.
 
 ## Repeating the runs
 
