@@ -438,7 +438,7 @@ name, byte or request.
 
 | | Finding | State |
 | --- | --- | --- |
-| A | Overlapping `RWF_APPEND` writes of two mounts lost a synced record, in each of 5 tests | They append, or the commit fails. Silent cases remain with io_uring, hidden callers, plain writes, and `O_TRUNC` against `O_APPEND` (`docs/mount.md`) |
+| A | Overlapping `RWF_APPEND` writes of two mounts lost a synced record, in each of 5 tests | They append, or the commit fails. Silent cases remain with io_uring, hidden callers, plain writes, and `O_TRUNC` against `O_APPEND` (the manual) |
 | B | `fsck` reported leaked chunks after 2 of 3 runs of fsx, and none 4 to 8 s later. An uncommitted chunk can be garbage 15 s before its nodes ask | Fixed: `fsck` waits that long |
 | C | Zeros while another mount truncates and extends: in 4 of 8 runs with a stalling mount, and in 3 of 4,695 reads on Linux 6.1 | Three causes fixed. None in 7,027 reads on 6.1, or with a stalling mount. The faults are rare, so that is weak evidence |
 | D | A hidden caller's repeated write got `ESTALE` again, in 17 of 18 runs of its test on a busy machine | Fixed: 0 of 18 |
