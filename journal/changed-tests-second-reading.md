@@ -12,7 +12,7 @@ older ones that had no recorded reader.
 | `WasOvertaken` explains `ESTALE` of a write | It applies only where `promises.cc` already allowed the error, but also covered writes that were applied or never buffered | It excludes both |
 | The fixture of `OneRoundCommitTest` drops `FindIntent` | That changed the faults of three older tests | Only the new test drops it |
 | The simulator accepted a history with `allows_empty_shards` | The right disks must need no such option | It is off |
-| The audit allowed a refused release during a fault of any role | `docs/users/using-firn.md` names only archive nodes and mounts | A single fault of a data node or mover allows none, nor does one of a metadata node unless a mount was faulty |
+| The audit allowed a refused release during a fault of any role | The manual names only archive nodes and mounts | A single fault of a data node or mover allows none, nor does one of a metadata node unless a mount was faulty |
 | The audit subtracted a mount's whole pause from a call's duration | The call may overlap only a part | It subtracts the overlap |
 
 With these, 500 seeds of the simulator passed, and so did an audit of 197,228 calls under 19 faults of metadata nodes, data nodes and movers.
@@ -52,7 +52,7 @@ Another model read 1c946e3, and all changes of the audit and the simulator since
 | `test_slow_mount_is_named_and_gets_no_leases_until_it_recovers` accepts a revocation in an earlier round | As strict. In the failed run's log the mount became slow after 11 s and stayed so. A slow mount gets no lease, so the old condition could no longer hold |
 | The simulator let another client's uncommitted write explain a size and times | Too loose: a refused write did so for the rest of the run. Now only until its call ends |
 | Beside such a write it accepted any mtime | Too loose. It may no longer be below both the mtime and the ctime of the stored version |
-| It accepts a refused undelete of an archived file that was truncated to 0 bytes | `docs/users/using-firn.md` called that file both recoverable (empty) and outdated (modified), and now only outdated. The model also forbids its return. Accepted, but the promise for empty files is narrower |
+| It accepts a refused undelete of an archived file that was truncated to 0 bytes | The manual called that file both recoverable (empty) and outdated (modified), and now only outdated. The model also forbids its return. Accepted, but the promise for empty files is narrower |
 | It accepts a link into a project in which the file has a name | As in `docs/operators/policies.md`. The model takes those directories from the stored inode, so it would miss a stale one |
 | A file with several names may be in any project but none | Stricter than before. It need not be the project of one of its names |
 | It takes the order of overlapping writes from the commit, omits `replaced_bytes`, and bounds the enumerated sizes | Accepted: both orders are right, no program sees the counter, and no write lowers a size |

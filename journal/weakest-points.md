@@ -10,6 +10,7 @@ All are from reading, unless the row says otherwise.
 | Effect | Where |
 | --- | --- |
 | Observed with [3,000 mounts](main-job-3000-mounts.md): appends and unaligned writes to one file give `ETIMEDOUT` without a fault. | `mutation_service.cc` |
+| Observed in 4 of 5 runs of `fsx -U` with releases: an uncached read by io_uring gave `EFAULT` although the process had unmapped its file. The cause is unknown | `conformance.md` |
 | Observed in 1 of 580 seeds (`firn_sim --seed 4` at 6ef850d8): 1.2 s after a partition of 20 ms, a read went on without a healthy client's buffer, whose append gave `ETIMEDOUT`. The client had an unanswered probe, probably behind a lost poll. It is a form of the README's issue of late messages | `session_table_handles.cc` |
 | `firn find --unused-for` follows the atime and the mtime, so it lists a file that was only read through a mapping for the whole period, and a fresh copy by `cp -p` | `docs/users/using-firn.md` |
 | The change log orders two shards' records by their clocks, and has no record of a cross-shard change that was planned before `register` enabled it. It has not run on a full metadata disk | `change-log.md` |
