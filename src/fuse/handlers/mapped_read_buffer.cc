@@ -3,6 +3,7 @@
 #include <sys/syscall.h>
 
 #include <algorithm>
+#include <thread>
 
 #include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
@@ -21,7 +22,12 @@ namespace firn {
 namespace {
 
 constexpr size_t kMaxStoreLength = 65536;
-constexpr int kMaxStoreAttempts = 100;
+constexpr std::string_view kStoreThreadName = "firn-store";
+// Of the attempts that end before kRepeatableFillTimeout, as each does for a buffer beyond the end of its file.
+constexpr int kMaxImmediateFailureCount = 100;
+// An attempt has two fills. A longer delay would miss the moments at which the kernel's size is current.
+constexpr Duration kRetryDelay = 2 * kRepeatableFillTimeout;
+constexpr Duration kMaxStoreDuration = 25s;
 
 // The file offset at which `call` has begun. Unset unless it is a synchronous read of `source`.
 std::optional<uint64_t> FindReadOffset(pid_t thread, const SystemCall& call, Fid source) {
@@ -70,13 +76,23 @@ std::vector<iovec> FindDestination(pid_t thread, const SystemCall& call, Fid sou
 bool StoreSegment(pid_t thread, const iovec& segment, char* bytes) {
   const iovec local = {bytes, segment.iov_len};
   const ThreadBuffer buffer(thread, std::bit_cast<uintptr_t>(segment.iov_base), segment.iov_len, /*is_vector=*/false);
-  // A page fill fails if it must give way to a change of the size, and its repeat then succeeds.
-  const auto deadline = std::chrono::steady_clock::now() + kRequestTimeout;
-  for (int attempt = 0; attempt < kMaxStoreAttempts && std::chrono::steady_clock::now() < deadline; ++attempt) {
+  using Clock = std::chrono::steady_clock;
+  const Clock::time_point deadline = Clock::now() + kMaxStoreDuration;
+  for (int failure_count = 0; failure_count < kMaxImmediateFailureCount && Clock::now() < deadline;) {
+    const Clock::time_point start_time = Clock::now();
     if (std::cmp_equal(process_vm_writev(thread, &local, 1, &segment, 1, 0), segment.iov_len) &&
         buffer.HasBytes(0, {bytes, segment.iov_len})) {
       return true;
     }
+    const Duration attempt_duration = Clock::now() - start_time;
+    if (attempt_duration >= kRequestTimeout) break;  // A fill has timed out.
+    if (attempt_duration < kRepeatableFillTimeout) {
+      ++failure_count;
+      continue;
+    }
+    // A fill has failed so that the holder of the inode's lock gets the page. An immediate retry would lock that page
+    // again before the holder has a CPU.
+    std::this_thread::sleep_for(kRetryDelay);
   }
   errno = EFAULT;
   return false;
@@ -118,8 +134,15 @@ Task<bool> StoreInMappedBuffer(pid_t thread, Fid source, uint64_t offset, std::s
   };
   // A store after the reply would corrupt the caller's memory, so only the timeouts of the page fills bound this wait.
   const LoopbackCall store_call;
-  static auto* const pool = new WorkerPool("firn-store", 256);  // A page fill may wait for a ResizeCall.
-  co_return co_await store_call.Run(std::move(store), *pool) == 0;
+  // A page fill may wait for a ResizeCall.
+  static auto* const pool = new WorkerPool(std::string(kStoreThreadName), 256);
+  if (co_await store_call.Run(std::move(store), *pool) == 0) co_return true;
+  spdlog::warn("an uncached read of FID {:#x} by thread {} gets EFAULT: the store to its mapped buffer has failed",
+               source, thread);
+  co_return false;
 }
+
+// The thread of a LoopbackCall inherits the name of its worker.
+bool IsMappedBufferThread(pid_t thread) { return ReadProcFile(thread, "comm").starts_with(kStoreThreadName); }
 
 }  // namespace firn

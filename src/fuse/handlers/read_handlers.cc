@@ -12,9 +12,7 @@ namespace firn {
 namespace {
 
 constexpr size_t kMinThreadedReplySize = 256 * kKiB;
-// A fill that waits for the kernel's size keeps its pages locked, and the holder of the inode's lock may need them. So
-// it fails early if its caller does not notice that.
-constexpr Duration kRepeatableFillTimeout = 20ms;
+// Replaces kRepeatableFillTimeout if the failure of the fill can reach the program.
 constexpr Duration kFillTimeout = 1s;
 // A healthy cluster serves a fill in this time, whatever the other holders of the file's locks have taken.
 constexpr Duration kMinFillTimeout = 1s;
@@ -78,11 +76,10 @@ Task<> ReadHandlers::FillPages(Request& request, FileHandle file, uint64_t offse
       co_return request.Reply(Status(pb::TIMED_OUT, "the kernel's size of the file could not be lowered"));
     if (action == FillAction::kFail) co_return request.ReplyErrno(EIO);
     const Duration wait_time = GetNow() - *wait_start_time;
-    if (wait_time >= kFillTimeout) break;
     if (wait_time < kRepeatableFillTimeout) continue;
-    if (is_read_ahead) break;
+    if (is_read_ahead || IsMappedBufferThread(thread)) break;
     if (std::exchange(may_restart, false) && co_await faults_.Restart(thread, /*allows_faults=*/true)) break;
-    if (action == FillAction::kUnlockPages) break;
+    if (action == FillAction::kUnlockPages || wait_time >= kFillTimeout) break;
   }
   request.ReplyErrno(ESTALE);
 }

@@ -9,6 +9,7 @@ import pytest
 from support.errors import get_errno
 from support.files import append_bytes
 from support.timed_calls import time_calls
+from support.worker_isolation import get_starvation_core
 
 MAPPING_SIZE = 300_000
 RACE_SECONDS = 15
@@ -25,13 +26,29 @@ while time.monotonic() < end_time:
     with open(sys.argv[4], "rb") as remote_output:
         assert remote_output.read(size) == content
 """
+APPEND_AT_IDLE_PRIORITY = """
+import contextlib, os, sys, time
+descriptor = os.open(sys.argv[1], os.O_WRONLY | os.O_APPEND)
+os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
+while True:
+    with contextlib.suppress(OSError):
+        os.write(descriptor, b"x" * 100)
+    time.sleep(0.002)
+"""
 
 
 @pytest.mark.cluster_options(meta_nodes=1, data_nodes=1, movers=1, shards=1)
-def test_direct_read_fills_a_mapping_beside_appends_and_truncations(cluster):
+@pytest.mark.parametrize("starved_appender_count", [0, 3])
+def test_direct_read_fills_a_mapping_beside_appends_and_truncations(cluster, starved_appender_count):
+    """A starved appender holds the inode's lock, and gets the last page only if that stays unlocked for a while."""
     local, remote = cluster.mounts
     for name in ("source", "output"):
         (local / name).write_bytes(os.urandom(MAPPING_SIZE))
+    pin = ["taskset", "--cpu-list", get_starvation_core()]
+    if starved_appender_count:
+        cluster.spawn(*pin, "sh", "-c", "while :; do :; done")
+    for _ in range(starved_appender_count):
+        cluster.spawn(*pin, sys.executable, "-Sc", APPEND_AT_IDLE_PRIORITY, local / "output")
 
     def repeat_call(function, *arguments):
         while reader.poll() is None:

@@ -16,6 +16,7 @@ import pytest
 
 from support.errors import get_errno, raises_errno
 from support.rename import rename_noreplace
+from support.worker_isolation import get_starvation_core
 
 UNLINK_AT_IDLE_PRIORITY = (
     "import os, sys; os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0)); os.unlink(sys.argv[1]); os._exit(0)"
@@ -274,7 +275,7 @@ def test_file_can_be_linked_while_its_other_name_is_removed(directories):
     for name in ("removed", "added"):
         (directory / name).mkdir()
     (directory / "file").touch()
-    pin = ["taskset", "--cpu-list", str(max(os.sched_getaffinity(0)))]
+    pin = ["taskset", "--cpu-list", str(get_starvation_core())]
     with subprocess.Popen([*pin, "sh", "-c", "while :; do :; done"]) as busy_loop, contextlib.ExitStack() as cleanup:
         cleanup.callback(busy_loop.kill)
         for _ in range(10):

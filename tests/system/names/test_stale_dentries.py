@@ -20,6 +20,7 @@ from support.marks import KERNEL_VERSION, requires_root
 from support.metrics import find_free_address, scrape_metrics
 from support.rename import rename_noreplace
 from support.waiting import map_in_parallel, start_blocking_call, start_call, wait_until
+from support.worker_isolation import get_starvation_core
 
 LIBC = ctypes.CDLL(None)
 AT_FDCWD = -100
@@ -42,7 +43,7 @@ ctypes.CDLL(None).getdents64(directory, (ctypes.c_char * len(mapping)).from_buff
 
 @contextlib.contextmanager
 def starve_process(pid):
-    core = max(os.sched_getaffinity(0))
+    core = get_starvation_core()
     command = ["taskset", "-c", str(core), "timeout", "15", "sh", "-c", "while :; do :; done"]
     with contextlib.ExitStack() as stack:
         stack.callback(os.sched_setscheduler, pid, os.SCHED_OTHER, os.sched_param(0))

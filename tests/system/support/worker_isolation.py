@@ -37,6 +37,13 @@ def isolate_worker():
         subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
 
 
+def get_starvation_core():
+    """The core for a test's busy loops and the process that they starve. Each worker has another, if cores suffice."""
+    cores = sorted(os.sched_getaffinity(0), reverse=True)
+    worker_index = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
+    return cores[worker_index % len(cores)]
+
+
 def mount_tmpfs(config):
     """Mounts one tmpfs of half the memory for this pytest run, unless that is too small or needs root."""
     os.environ.pop(TMPFS_VARIABLE, None)

@@ -10,6 +10,7 @@ import pytest
 from support.errors import get_errno
 from support.files import append_bytes
 from support.marks import requires_root
+from support.worker_isolation import get_starvation_core
 
 pytestmark = pytest.mark.cluster_options(shards=1, meta_nodes=1, data_nodes=1, movers=1)
 
@@ -29,7 +30,7 @@ def test_append_keeps_data_after_a_late_reply_about_the_closed_file(stopped_clus
     cluster = stopped_cluster
     cluster.denies_tracing = callers == "untraceable"
     cluster.start_all()
-    pin = ["taskset", "--cpu-list", str(max(os.sched_getaffinity(0)))]
+    pin = ["taskset", "--cpu-list", str(get_starvation_core())]
     cluster.spawn(*pin, "sh", "-c", "while :; do :; done")
     end_time = time.monotonic() + 15
     for index in range(10):
