@@ -69,6 +69,7 @@ ExitStatus RunCheck(const BackendArguments& arguments) {
 void AddBackendCommand(CLI::App& app, ExitStatus& exit_status) {
   auto arguments = std::make_shared<BackendArguments>();
   CLI::App& backend = *app.add_subcommand("backend", "Check an archive back end");
+  backend.footer("Example:\n  firn backend check --command /etc/firn/archive.sh");
   backend.require_subcommand(0, 1);
   CLI::App& check =
       *backend.add_subcommand("check", "Test a site's archive command, or a node's back end, against the contract");

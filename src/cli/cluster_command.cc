@@ -176,16 +176,24 @@ ExitStatus RunStatus(const ClusterArguments& arguments) {
 void AddClusterCommand(CLI::App& app, ExitStatus& exit_status) {
   auto arguments = std::make_shared<ClusterArguments>();
   CLI::App& cluster = *app.add_subcommand("cluster", "Run a whole cluster on this machine");
+  cluster.footer(R"(The processes listen on 127.0.0.1, and nothing restarts one by itself. DIR holds:
+  firn.toml, certificates/  The configuration and the keys
+  data/NAME, log/NAME.log   Each process's data and output
+  mnt/0, mnt/1, ...         The mounts
+
+Example:
+  firn cluster up --dir /tmp/firn-demo)");
   const auto add_command = [&](const char* name, const char* description, auto run) -> CLI::App& {
     CLI::App& command = *cluster.add_subcommand(name, description);
     command.add_option("--dir", arguments->directory, "The cluster's directory")->type_name("DIR")->required();
+    command.footer(fmt::format("Example:\n  firn cluster {} --dir /tmp/firn-demo", name));
     command.callback([arguments, run, &exit_status] { exit_status = run(*arguments); });
     return command;
   };
 
   CLI::App& up = add_command("up", "Create or restart a cluster, and return once its mounts answer", RunUp);
   arguments->up.AddTo(up);
-  up.footer(R"(Durations take ms, s, m, h and d; sizes take KiB to PiB.
+  up.footer(R"(Durations take ms, s, m, h and d; sizes take KiB to PiB. With --mounts 0, FUSE is not needed.
 On an existing DIR, starts the processes that are not running. Options that are not given keep their stored values.
 A changed value restarts all processes. For more nodes or shards, see `firn cluster add` and `firn shard add`.
 

@@ -43,6 +43,7 @@ void AddDirectoryCommand(CLI::App& app, ExitStatus& exit_status) {
         is_split ? "Split directories before they become hot or large" : "Show how many partitions directories have");
     command.add_option("PATH", arguments->paths, "Directories on a mount")->required();
     command.add_flag("--json", arguments->is_json, "Print one JSON object for each directory");
+    command.footer(fmt::format("Example:\n  firn directory {} /mnt/firn/checkpoints", command.get_name()));
     command.callback([arguments, is_split, &exit_status] { exit_status = RunDirectoryCommand(*arguments, is_split); });
   }
   directory.footer(

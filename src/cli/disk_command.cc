@@ -154,7 +154,7 @@ void AddDiskCommand(CLI::App& app, ExitStatus& exit_status) {
       R"(PATH is a directory on the node's machine, absolute or relative to its data directory. The commands that
 change a disk need the key of a metadata node.
 
-To replace a failed disk, mount an empty one in its place and run:
+Example, once an empty disk is mounted in the place of a failed one:
   firn disk replace --config firn.toml data-3 /srv/firn/17)");
   const auto add_command = [&](const char* name, const char* description, auto run) -> CLI::App& {
     CLI::App& command = *disk.add_subcommand(name, description);

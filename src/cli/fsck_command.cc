@@ -64,7 +64,15 @@ void AddFsckCommand(CLI::App& app, ExitStatus& exit_status) {
   command.add_flag("--verify-content", arguments->verify_content, "Also read every chunk and check its checksums");
   command.add_flag("--json", arguments->is_json, "Print one JSON object");
   command.footer(R"(For root. Scans the whole cluster while it is in use, and changes nothing. Exits with 0 only if it
-finds no fault. Servers repair missing replicas and collect leaks by themselves.
+finds no fault. Servers repair missing replicas and collect leaks by themselves. What changes during the scan is not
+judged, and what awaits its purge or is in quarantine is no leak.
+
+JSON fields:
+  errors                                   Up to 1,000 faults of the metadata, and what could not be scanned
+  missing_chunks, missing_archive_objects  Replicas and copies that are absent or bad
+  leaked_chunks, leaked_archive_objects    Those that nothing can refer to, and that are still there after 20 s
+  leaked_temporary_files                   Those that no running restore owns
+  details                                  Up to 1,000 of the chunks and objects behind those counts
 
 Example:
   firn fsck /mnt/firn)");

@@ -38,7 +38,15 @@ constexpr auto kVerbCommands = std::to_array<VerbCommand>({
     {pb::HSM_RELEASE, "release", "Free the fast copies of archived files",
      "Refuses a file that is open, or that has no verified archive copy of its current content.", "released", nullptr},
     {pb::HSM_RESTORE, "restore", "Bring released files back from the archive",
-     "Returns once the requests are durable. Skips resident files. A file that is deleted meanwhile is no failure.",
+     R"(Returns once the requests are durable. Skips resident files. A file that is deleted meanwhile is no failure.
+The estimate of --dry-run assumes that the restore gets all drives, and is too low for many files of a few KiB.
+
+JSON fields:
+  files, bytes, volumes  What would be read
+  queued_files           Those of the files that have a restore already
+  resident_files         Files that need none
+  estimated_seconds      Null, with exit status 75, if no reachable archive node has one of the files
+  other_requests         Requests that compete for the drives)",
      "resident or queued", "resident"},
     {pb::HSM_CANCEL, "cancel", "Cancel queued and running requests",
      "Needs write access, except for a restore that only the caller has requested. Waiting readers fail with "
@@ -87,13 +95,18 @@ void AddFlagCommands(CLI::App& hsm, const std::shared_ptr<HsmArguments>& argumen
         "--noarchive", [arguments] { arguments->flags |= pb::HSM_NO_ARCHIVE; }, "The flag that refuses archives");
     command.add_flag_callback(
         "--norelease", [arguments] { arguments->flags |= pb::HSM_NO_RELEASE; }, "The flag that refuses releases");
-    command.footer(
-        "New files and directories inherit the flags of their directory. -r also changes the existing ones.\n"
-        "Unless root has set the flag, such a file counts toward its owner's limit on pins.");
+    command.footer(fmt::format(
+        R"(New files and directories inherit the flags of their directory. -r also changes the existing ones.
+Unless root has set the flag, such a file counts toward its owner's limit on pins.
+
+Example:
+  firn hsm {} -r --noarchive /mnt/firn/scratch)",
+        command.get_name()));
     command.callback([arguments, is_set, &exit_status] { exit_status = RunFlagChange(*arguments, is_set); });
   }
   CLI::App& flags = *hsm.add_subcommand("flags", "Show the flags of files and directories");
   AddPathOptions(flags, arguments->paths);
+  flags.footer("Example:\n  firn hsm flags /mnt/firn/scratch");
   flags.callback(
       [arguments, &exit_status] { exit_status = RunState(*arguments, PrintFlags, /*includes_directories=*/true); });
 }
@@ -132,6 +145,13 @@ ExitStatus RunVerb(const VerbCommand& verb, const HsmArguments& arguments) {
 void AddHsmCommand(CLI::App& app, ExitStatus& exit_status) {
   auto arguments = std::make_shared<HsmArguments>();
   CLI::App& hsm = *app.add_subcommand("hsm", "Move files between fast storage and the archive");
+  hsm.footer(
+      R"(These commands act on regular files, and never open them. -r descends up to 8,192 levels, skips mount points,
+and ignores files that vanish. Requests that are queued go on if the command is interrupted. With --wait, a file that is
+deleted is no failure, but a request that is cancelled is one.
+
+Example:
+  firn hsm restore -r --wait /mnt/firn/run42)");
   for (const VerbCommand& verb : kVerbCommands) {
     CLI::App& command = *hsm.add_subcommand(verb.name, verb.description);
     AddPathOptions(command, arguments->paths);
@@ -161,6 +181,19 @@ Examples:
   AddFollowOption(state, *arguments);
   state.add_flag("--json", arguments->is_json, "Print one JSON object a line");
   state.footer(R"(Never starts a restore. `dirty` means that the file has changed since it was archived.
+Without -r, the output follows the order of the paths.
+
+JSON fields, besides path, fid, size, user, uid and gid:
+  archived, dirty  An archive copy exists; it has an earlier content
+  released         Some of the content is only in the archive
+  action           none, archive or restore
+  status           queued or running; otherwise failed, cancelled or none for the last request
+  last_error       Of that request or its previous attempt, or null
+  flags            noarchive and norelease
+  last_use         The last write, restore or recorded open; without one, the later of atime and mtime
+  pinned_until     Until when the policy keeps the file, if it does
+  pins             The user, uid and end (until) of each pin, if there is one
+  volume           Of the first archive copy, if there is one
 
 Example:
   firn hsm state -r /mnt/firn/run42)");

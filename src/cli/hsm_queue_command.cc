@@ -182,6 +182,13 @@ void AddHsmQueueCommand(CLI::App& hsm, ExitStatus& exit_status) {
 A summary counts only your own, unless you are root.
 POSITION is the rank among all users' queued requests, by priority and then by age.
 
+JSON fields, besides path, fid, size, action, status and age_seconds:
+  user, uid, by_policy                 The requester; the policy archives for the owner
+  blocked_reader, position             Whether a read waits for it, and its rank
+  volume                               Of the first copy that a restore may use
+  mover, attempt, last_error           Who runs it, how often it has started, and why it last failed
+  requests, bytes, oldest_age_seconds  The totals of --summary
+
 Examples:
   firn hsm queue --user alice --action restore /mnt/firn
   firn hsm queue --summary /mnt/firn)");

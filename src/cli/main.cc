@@ -38,14 +38,23 @@ int main(int argument_count, char** arguments) {
                                  AddCompletionCommand}) {
     add_command(app, exit_status);
   }
-  app.footer(R"(Example:
+  app.footer(R"(Commands that act through a mount work with your own permissions, and need no key.
+A DURATION ends in ms, s, m, h or d, and a SIZE in B, KiB, MiB, GiB, TiB or PiB.
+Text output escapes unusual bytes in names. In JSON, a path that is not UTF-8 also has its exact bytes in `path_base64`,
+and times are seconds since 1970.
+
+Exit status:
+  0   Success
+  1   A path failed, `fsck` found a fault, or a shard is halted
+  2   An option, path list or configuration is wrong; nothing was changed
+  75  Every failure was temporary; retry later
+
+Example:
   firn cluster up --dir /tmp/firn-demo
   cp -r results /tmp/firn-demo/mnt/0/
   firn hsm archive -r --wait /tmp/firn-demo/mnt/0/results
   firn hsm release -r /tmp/firn-demo/mnt/0/results
-  firn cluster down --dir /tmp/firn-demo
-
-Exit status: 0 success, 1 failure, 2 usage error, 75 retry later.)");
+  firn cluster down --dir /tmp/firn-demo)");
 
   try {
     ParseArguments(app, std::span(arguments, argument_count).subspan(1));

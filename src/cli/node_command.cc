@@ -181,18 +181,25 @@ void AddNodeCommand(CLI::App& app, ExitStatus& exit_status) {
   CLI::App& node = *app.add_subcommand("node", "List, add, drain and remove the nodes of a running cluster");
   node.footer(R"(The commands that change the cluster need the key of a metadata node, and `add` also ca.key.
 
-To replace a node:
+Example, which replaces a node:
   firn node add --config firn.toml meta-3 --role meta --address 10.0.0.9:7400    # then start meta-3
   firn node drain --config firn.toml meta-0 --wait
   firn node remove --config firn.toml meta-0)");
   const auto add_named_command = [&](const char* name, const char* description, Runner run) -> CLI::App& {
     CLI::App& command = AddCommand(node, name, description, run, arguments, exit_status);
     command.add_option("NAME", arguments->node.name, "The node's name")->required();
+    command.footer(fmt::format("Example:\n  firn node {} --config firn.toml meta-0", name));
     return command;
   };
 
   AddCommand(node, "list", "Show the nodes and the moves in progress", ListNodes, arguments, exit_status)
-      .add_flag("--json", arguments->is_json, "Print one JSON object");
+      .footer(
+          R"(The JSON has `version`, `shard_count`, the `moves` in progress, and `nodes`, each with its `state`, `reachable`,
+`safe_to_stop` and `stop_reason`.
+
+Example:
+  firn node list --config firn.toml)")
+      ->add_flag("--json", arguments->is_json, "Print one JSON object");
 
   CLI::App& add = add_named_command("add", "Add a node, issue its certificate and list it in FILE", AddNode);
   AddNodeOptions(add, "--role", arguments->role_name, arguments->node.domain);
@@ -200,6 +207,7 @@ To replace a node:
   add.add_option("--disk", arguments->node.disks, "A disk of a data node; repeat it for each")
       ->type_name("PATH")
       ->allow_extra_args(false);
+  add.footer("Example:\n  firn node add --config firn.toml meta-3 --role meta --address 10.0.0.9:7400");
 
   add_named_command("drain", "Move everything off a node, which may be dead", DrainNode)
       .add_flag("--wait", arguments->waits, "Return once the node holds nothing");
@@ -208,13 +216,15 @@ To replace a node:
 
   AddCommand(node, "safe-to-stop", "Exit with 0 if the nodes can stop together now, otherwise with 75", CheckStop,
              arguments, exit_status)
-      .add_option("NAME", arguments->names, "The nodes' names")
+      .footer("Example:\n  firn node safe-to-stop --config firn.toml meta-0 data-0")
+      ->add_option("NAME", arguments->names, "The nodes' names")
       ->required();
 }
 
 void AddShardCommand(CLI::App& app, ExitStatus& exit_status) {
   auto arguments = std::make_shared<NodeArguments>();
   CLI::App& shard = *app.add_subcommand("shard", "Add metadata shards to a running cluster, or change their voters");
+  shard.footer("Example:\n  firn shard add --config /etc/firn/firn.toml 8");
   CLI::App& add = AddCommand(shard, "add", "Add shards, and return once they serve", AddShards, arguments, exit_status);
   add.add_option("COUNT", arguments->shard_count, "How many to add")
       ->transform(RemoveLeadingZeros)

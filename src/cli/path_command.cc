@@ -133,7 +133,8 @@ void AddPathCommand(CLI::App& app, ExitStatus& exit_status) {
   command.add_flag("-0,--null", arguments->is_nul_terminated, "Print unescaped paths, each followed by a NUL")
       ->excludes(json);
   command.footer(R"(The mount may also follow the FIDs, without --mount. Prints each name of a file with hard links.
-A user gets only paths that the user could have found.
+A user gets only paths that the user could have found. Exits with 1 for a deleted file, or if it cannot print all names,
+and may exit with 75 during a rename. The JSON fields are `path`, `fid` and the number of `names`.
 
 Example:
   firn path --mount /mnt/firn 0x300000000002a)");

@@ -215,6 +215,9 @@ void AddFindCommand(CLI::App& app, ExitStatus& exit_status) {
       ->excludes("--json");
   command.footer(
       R"(Prints the entries below each PATH that meet all conditions, in no particular order. Starts no restore.
+Exits with 1 if you may not list a directory, and with 75 if the result is incomplete because a shard is unreachable.
+--json has the fields of `firn hsm state`, with `type`, `mtime`, `atime`, `ctime` and `checksum`. That is the XXH3-64 of
+the content, or null if you cannot read the file, or it is not archived, has holes, or was imported without one.
 
 Example:
   firn find /mnt/firn/ocean --unused-for 90d --state resident -0 | firn hsm release -0 --files-from -)");
@@ -238,6 +241,7 @@ void AddDuCommand(CLI::App& app, ExitStatus& exit_status) {
   command.footer(
       R"(Sums the regular files that meet all conditions. A file with several names counts once in each directory
 that contains it. A directory follows its subdirectories. Starts no restore.
+The JSON fields are `path`, `files`, `bytes` and `resident_bytes`.
 
 Example:
   firn du --depth 2 --unused-for 365d /mnt/firn)");

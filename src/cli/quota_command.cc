@@ -169,6 +169,7 @@ void AddAccountOptions(CLI::App& command, QuotaArguments& arguments) {
 void AddQuotaCommand(CLI::App& app, ExitStatus& exit_status) {
   auto arguments = std::make_shared<QuotaArguments>();
   CLI::App& quota = *app.add_subcommand("quota", "Show and limit the usage of users, groups and projects");
+  quota.footer("Example:\n  firn quota report /mnt/firn");
 
   CLI::App& set = AddSubcommand(quota, "set", "Set limits, or make a directory a project", *arguments);
   AddAccountOptions(set, *arguments);
@@ -195,7 +196,8 @@ Examples:
   report.add_flag("--json", arguments->is_json, "Print one JSON object a line");
   report.footer(
       R"(Root sees all accounts. Other users see their own, their groups' and those of the projects that they can reach.
-A * marks a limit that has been reached.
+A * marks a limit that has been reached. The JSON fields are `kind`, `id`, `name`, `files`, `bytes`, `resident_bytes`,
+and `files_limit` and `bytes_limit`, which are null without a limit.
 
 Example:
   firn quota report /mnt/firn)");

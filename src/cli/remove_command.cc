@@ -39,6 +39,8 @@ void AddRemoveCommand(CLI::App& app, ExitStatus& exit_status) {
   command.add_flag("-f,--force", arguments->is_forced,
                    "Do not report missing paths of --files-from; they are never an error");
   command.footer(R"(With -r, gives the same result as `rm -rf`. Does not follow symbolic links.
+Refuses `.`, `..` and the root of a mount. A mount point inside a tree is a failure, and the directories above it stay.
+--dry-run checks the permissions of directories, but not the sticky bit.
 
 Example:
   firn rm -r --dry-run /mnt/firn/scratch/run42

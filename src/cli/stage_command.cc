@@ -182,7 +182,8 @@ void AddCreateCommand(CLI::App& stage, const std::shared_ptr<StageArguments>& ar
   command.add_flag("--wait", arguments->wait, "Return once the request is ready or has failed");
   command.footer(
       R"(Needs read access to each file. If a path fails, or the files exceed a limit on pins, nothing is staged.
-Interrupting the command releases the request, also during --wait.
+Interrupting the command releases the request, also during --wait. After exit status 75, ask `firn stage status`
+whether it exists. A request holds up to 2,000,000 files inside one mount. A user can have 4,096 requests.
 
 Example:
   firn stage create run42 -r --wait --for 3d /mnt/firn/cmip6/historical)");
@@ -211,7 +212,14 @@ void AddStageCommand(CLI::App& app, ExitStatus& exit_status) {
     command->callback([verb, arguments, &exit_status] { exit_status = RunVerb(verb, *arguments); });
     return command;
   };
-  add_verb(Job::STATUS, "status", "Show a request", "The state is staging, ready or failed.");
+  add_verb(Job::STATUS, "status", "Show a request",
+           R"(The state is staging, ready or failed. A failed request keeps its pins, and `firn hsm restore` of the
+failed files continues it.
+
+JSON fields, besides name, state, user, uid, created and expires:
+  files, resident_files, failed_files  These exclude the deleted_files
+  bytes, resident_bytes                The sizes of the pinned files
+  error                                Why the request has failed, or null)");
   add_verb(Job::LIST, "list", "Show all your requests", "Root sees those of all users.");
   add_verb(Job::WAIT, "wait", "Wait until a request is ready",
            "Exits with 1 if the request fails or ends first. Interrupting the command keeps the request.");

@@ -68,6 +68,19 @@ void AddStatusCommand(CLI::App& app, ExitStatus& exit_status) {
   AddConfigOptions(command, arguments->files)->excludes(mount);
   command.footer(R"(With --config it asks the servers directly, which needs the client certificate but no mount.
 Exits with 75 if a shard does not serve, and with 1 if one is halted and needs an operator.
+A node that does not answer within 2 s is listed as unreachable, and left out of the totals.
+
+Main JSON fields:
+  files, directories, orphans  Inodes; an orphan is unlinked and not yet collected
+  hsm                          Requests by status and outcome, pending_purges, and the oldest_wait with its reason
+  locks                        Leases, open handles and sessions
+  fast_tier                    The capacity, usage and pins, in bytes of file data
+  data, archive                Sums over those nodes, with all replicas; no node can rebuild lost_chunks or lost_copies
+  shards                       Each one's leader, wait_reason, counters, and replicas with their lag in log entries
+  nodes                        Each one's counters, and safe_to_restart for a metadata node
+  maintenance                  The settings of `firn maintenance`
+
+`unreachable_nodes`, `slow_nodes`, `slow_clients` and `disputed_shards` are empty in a healthy cluster.
 
 Examples:
   firn status /mnt/firn

@@ -5,7 +5,7 @@
 
 namespace firn {
 
-// The totals cover the shards and nodes that have answered. See docs/commands.md for the fields.
+// The totals cover the shards and nodes that have answered. See `firn status --help` for the fields.
 Json FormatStatusAsJson(const pb::StatusReport& report);
 
 void PrintStatusAsText(const pb::StatusReport& report);

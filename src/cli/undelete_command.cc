@@ -123,6 +123,8 @@ void AddUndeleteCommand(CLI::App& app, ExitStatus& exit_status) {
       ->capture_default_str();
   command.footer(R"(Files come back released, with a new FID, at the paths that they had when they were deleted. Missing
 directories come back too. Never replaces an existing name, and names each file that had no archive copy.
+--list prints the time of the deletion, the old FID, the state, type, owner, size and path. Its JSON fields are `path`,
+`fid`, `type`, `size`, `uid`, `deleted`, `renamed_over` and `state`.
 
 Example:
   firn undelete -r --list /mnt/firn/results

@@ -88,6 +88,7 @@ ExitStatus RunVolumeCommand(const VolumeArguments& arguments, const pb::VolumeJo
 void AddVolumeCommand(CLI::App& app, ExitStatus& exit_status) {
   auto arguments = std::make_shared<VolumeArguments>();
   CLI::App& volume = *app.add_subcommand("volume", "List, repack and retire the archive's volumes");
+  volume.footer("Example:\n  firn volume list /mnt/firn");
   volume.require_subcommand(0, 1);
   const auto add_command = [&](const char* name, const char* description, auto set_operation) -> CLI::App& {
     CLI::App& command = *volume.add_subcommand(name, description);

@@ -22,7 +22,7 @@ struct LocalProcess {
   std::string GetRoleName() const;
 };
 
-// A cluster whose processes and files are all on this machine, under one directory. See docs/commands.md.
+// A cluster whose processes and files are all on this machine, under one directory. See `firn cluster --help`.
 class LocalCluster {
  public:
   // Accesses no mount and changes nothing. `directory` need not hold a cluster.

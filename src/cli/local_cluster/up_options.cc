@@ -167,7 +167,7 @@ void UpOptions::AddTo(CLI::App& command) {
   command.get_option("--feature-level")->default_str(std::to_string(GetHighestFeatureLevel()));
   AddCount(command, "--meta-threads", &ClusterConfig::meta_thread_count,
            "Handler threads of each metadata server; 0 selects one for each shard");
-  command.get_option("--meta-threads")->default_str(std::to_string(GetDefaultMetaThreadCount()));
+  command.get_option("--meta-threads")->default_str(fmt::format("cores/{}", kCoresPerMetaThread));
   AddCount(command, "--split-name-count", &ClusterConfig::split_name_count,
            "A directory with this many names is split over the shards; 0 splits none for its size",
            kMaxSplitNameCount / 2);
