@@ -157,3 +157,4 @@ the code of its date, and the [manual](../docs/README.md) describes the present.
 - [Reviews of the source tree](design-review.md): a model's findings, and what became of them.
 - [Changed tests](changed-tests-second-reading.md): a second model checked that none became weaker.
 - [Reports without a test](unsettled-reports.md): suspected faults that could not be reproduced here.
+- [The users' manual](manual.md): what was cut, and why the command reference is generated.
