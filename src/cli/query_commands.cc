@@ -9,6 +9,7 @@
 #include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
+#include "archive/imported_volume.h"
 #include "cli/arguments.h"
 #include "cli/commands.h"
 #include "cli/file_command.h"
@@ -106,7 +107,7 @@ void AddFilterOptions(CLI::App& command, pb::FileFilter& filter) {
   add("--unmodified-for", "DURATION", "The mtime is at least this old", ParseAge, &Filter::set_unmodified_since);
   add("--modified-within", "DURATION", "The mtime is less than this old", ParseAge, &Filter::set_modified_since);
   add("--state", "STATE", "Files that are resident, released, dirty or unarchived", parse_state, &Filter::set_state);
-  add("--volume", "NAME", "Files with a copy on this archive volume", ParseVolume, &Filter::set_volume);
+  add("--volume", "ID", "Files with a copy on this archive volume", ParseVolume, &Filter::set_volume);
 }
 
 int64_t ToSeconds(int64_t time_ns) { return std::chrono::floor<std::chrono::seconds>(Duration(time_ns)).count(); }
@@ -190,12 +191,40 @@ class TotalsPrinter {
   std::map<std::pair<uint64_t, std::string>, LinkedFiles> linked_files_;  // By target and relative path.
 };
 
-ExitStatus RunQuery(const QueryArguments& arguments, FileCommand::Printer print) {
+// True only if every archive node has listed its volumes, and none has `volume`.
+bool IsUnknownVolume(const std::string& mount_directory, uint64_t volume) {
+  if (IsSiteVolume(volume)) return false;  // Not listed.
+  pb::JobOptions options;
+  options.mutable_volumes()->mutable_list();
+  Result<ControlJob> job = ControlJob::Start(mount_directory, options);
+  if (!job.ok()) return false;
+  bool may_exist = false;
+  const Status status = job->PollUntilIdle([&](const pb::JobEvent& event) {
+    if (!event.volume().has_volume() || event.volume().volume().id() == volume) may_exist = true;
+  });
+  return status.ok() && !may_exist;
+}
+
+ExitStatus RunQuery(const QueryArguments& arguments, const FileCommand::Printer& print) {
   pb::FileJobOptions options;
   *options.mutable_query() = arguments.query;
   options.set_is_recursive(true);
   options.set_includes_directories(true);
-  return FileCommand(options, arguments.paths, std::move(print)).Run();
+  bool has_match = false;
+  FileCommand command(options, arguments.paths, [&](const std::string& path, const pb::FileEvent& event) {
+    if (!event.matches().entries().empty() || event.totals().file_count() > 0 || event.has_linked_files())
+      has_match = true;
+    print(path, event);
+  });
+  const ExitStatus exit_status = command.Run();
+  // The search comes first, because files can still refer to a volume that its node has lost.
+  const pb::FileFilter& filter = arguments.query.filter();
+  if (exit_status != ExitStatus::kSuccess || has_match || !filter.has_volume() || command.FindOnlyJob() == nullptr ||
+      !IsUnknownVolume(command.GetMountDirectory(), filter.volume()))
+    return exit_status;
+  return ReportStatus(Status(
+      pb::NOT_FOUND,
+      fmt::format("no archive node has volume {}; --volume takes an id from `firn volume list`", filter.volume())));
 }
 
 CLI::App& AddQueryCommand(CLI::App& app, const char* name, const char* description, QueryArguments& arguments) {

@@ -246,6 +246,28 @@ def test_bad_filter_is_a_usage_error(shared_cluster, directory, arguments):
     assert arguments.split()[-1].partition("=")[0] in result.stderr or arguments.split()[1] in result.stderr
 
 
+@pytest.mark.parametrize("command", ["find", "du"])
+def test_unknown_volume_is_an_error(shared_cluster, directory, command):
+    (directory / "file").write_bytes(b"x")
+
+    result = shared_cluster.run_firn(command, directory, "--volume", 17, check=False)
+
+    assert result.returncode == 1
+    assert "no archive node has volume 17" in result.stderr
+
+
+def test_search_by_volume_needs_no_archive_node(cluster):
+    root = cluster.mounts[0]
+    (root / "empty").mkdir()
+    (root / "file").write_bytes(b"x" * 20_000)
+    cluster.run_firn("hsm", "archive", "--wait", root / "file")
+    row = cluster.list_volumes()[0]
+    cluster.kill(cluster.get_process(row["node"]))
+
+    assert find_names(cluster, root, "--volume", row["volume"]) == ["file"]
+    assert find_names(cluster, root / "empty", "--volume", row["volume"]) == []
+
+
 def test_missing_path_fails_and_the_others_are_searched(shared_cluster, directory):
     (directory / "file").touch()
 
