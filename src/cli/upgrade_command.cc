@@ -107,7 +107,7 @@ Status CheckFinalized(const pb::UpgradeStatus& status) {
   const bool has_higher_level = !NameProcesses(processes, level + 1, UINT32_MAX).empty();
   if (!has_higher_level && level == status.required_feature_level()) return {};
   const auto refuse = [level](ErrorCode code, std::string_view reason) {
-    return Status(code, fmt::format("the cluster stays at feature level {}: {}", level, reason));
+    return Status(code, fmt::format("the cluster is now at feature level {}, and cannot go higher: {}", level, reason));
   };
   if (const std::string names = NameProcesses(processes, 1, level); !names.empty())
     return refuse(pb::NOT_SUPPORTED, fmt::format("no higher level is supported by {}; upgrade them first", names));

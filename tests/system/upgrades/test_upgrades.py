@@ -216,6 +216,15 @@ def test_invalid_level_or_replica_count_creates_nothing(stopped_cluster, options
 
 @requires_root
 @pytest.mark.cluster_options(**SMALL_CLUSTER, feature_level=1)
+def test_finalization_beside_an_old_process_reports_the_level_that_it_has_reached(cluster):
+    level = get_upgrade_status(cluster)["highest_common_level"]
+    restart_nodes(cluster, NEW, cluster.list_processes("mover"))
+    result = cluster.run_firn("upgrade", "finalize", cluster.mounts[0], check=False)
+    assert get_upgrade_status(cluster)["feature_level"] == level
+    assert_fails(result, 1, f"the cluster is now at feature level {level}, and cannot go higher")
+
+
+@pytest.mark.cluster_options(**SMALL_CLUSTER, feature_level=1)
 def test_only_finalization_by_root_raises_the_level(cluster):
     result = cluster.run_firn("cluster", "up", "--dir", cluster.directory, "--feature-level", 2, check=False)
     assert_fails(result, 2, "firn upgrade finalize")
