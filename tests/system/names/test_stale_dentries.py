@@ -16,7 +16,7 @@ import pytest
 
 from support.errors import get_errno
 from support.evaluator import start_evaluator
-from support.marks import KERNEL_VERSION, requires_root
+from support.marks import KERNEL_VERSION, expect_failure, requires_root
 from support.metrics import find_free_address, scrape_metrics
 from support.rename import rename_noreplace
 from support.waiting import map_in_parallel, start_blocking_call, start_call, wait_until
@@ -148,6 +148,22 @@ def is_in_kernel(mount_descriptor, handle):
     """The mount does not export its inodes, so a handle opens only one that the kernel has."""
     descriptor = LIBC.open_by_handle_at(mount_descriptor, handle, os.O_PATH)
     return descriptor >= 0 and os.close(descriptor) is None
+
+
+@requires_root
+@expect_failure("a file handle opens only an inode that the kernel has cached", strict=True)
+def test_file_handle_is_valid_after_a_remount(cluster):
+    root = cluster.mounts[0]
+    (root / "file").touch()
+    handle = get_file_handle(root / "file")
+    cluster.stop_all()
+    cluster.start_all()
+
+    descriptor = os.open(root, os.O_RDONLY)
+    try:
+        assert is_in_kernel(descriptor, handle)
+    finally:
+        os.close(descriptor)
 
 
 @requires_root
