@@ -266,6 +266,10 @@ Task<> ReplicaDriver::RewriteLog() {
 Task<> ReplicaDriver::RunCheckpointTransfer(NodeId follower, pb::CheckpointHeader header) {
   if (!checker_.MayCopyTo(follower)) {
     co_await Sleep(kCorruptCheckpointDelay);
+    // No majority can end the dispute until `follower` has a checkpoint.
+    for (const NodeId voter : checker_.GetIntactVoters()) {
+      if (voter != follower && Resign(voter).ok()) break;
+    }
     core_->EndCheckpoint(follower, header);
     co_return ScheduleFlush();
   }

@@ -179,13 +179,16 @@ void StateChecker::RecordVerification(const pb::StateCheck& check, const Range& 
   spdlog::info("shard {}: a majority has confirmed this replica's state", group_);
   disputed_key_.reset();
   dissenting_nodes_.clear();
+  intact_voters_.clear();
 }
 
 // Too few answers, or only those of corrupt stores, say nothing about this replica.
 void StateChecker::RecordDispute(const pb::StateCheck& check, const Digests& digests) {
   std::set<NodeId> nodes;
+  intact_voters_.clear();
   for (const auto& [node, digest] : digests) {
-    if (!digest.is_unreadable() && !digest_->is_unreadable() && !AreEqual(digest, *digest_)) nodes.insert(node);
+    if (digest.is_unreadable() || AreEqual(digest, *digest_)) continue;
+    (digest_->is_unreadable() ? intact_voters_ : nodes).insert(node);
   }
   if (nodes.empty() && !digest_->is_unreadable()) return;
   if (!IsDisputed()) {

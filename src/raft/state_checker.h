@@ -38,6 +38,8 @@ class StateChecker {
   bool IsDisputed() const { return disputed_key_.has_value(); }
   // A copy of a disputed state would give it a false majority, unless the operator has wiped a party to the dispute.
   bool MayCopyTo(NodeId node) const { return !IsDisputed() || dissenting_nodes_.contains(node); }
+  // If this replica is disputed because its store is corrupt, the voters that could read the same range. Else empty.
+  const std::set<NodeId>& GetIntactVoters() const { return intact_voters_; }
   void FillStatus(pb::ReplicaStatus& status) const;
 
  private:
@@ -67,6 +69,7 @@ class StateChecker {
   std::string cursor_;                     // The key after the last verified range; empty at the end of a pass.
   std::optional<std::string> disputed_key_;
   std::set<NodeId> dissenting_nodes_;
+  std::set<NodeId> intact_voters_;
   bool is_diverged_ = false;
   uint64_t scrubbed_bytes_ = 0;
   uint64_t pass_count_ = 0;

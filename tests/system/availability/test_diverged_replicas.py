@@ -124,6 +124,27 @@ def test_corrupt_table_file_is_replaced_without_a_restart(cluster):
 
 @pytest.mark.timeout(240)
 @pytest.mark.cluster_options(meta_scrub_interval="2s")
+def test_corrupt_leader_lets_an_intact_voter_send_the_checkpoint(cluster):
+    content = write_file(cluster.mounts[0] / "file", FILE_SIZE)
+    wipe_node(cluster, "meta-0")
+    wait_until_leading(cluster, "meta-0")
+    absent_node = cluster.get_process("meta-2")
+    cluster.kill(absent_node)
+    cluster.wipe(absent_node)
+    for path in Path(cluster.get_process("meta-0").data_dir).glob("shard-1/*.sst"):
+        flip_bit(path, 10)
+    wait_until(lambda: get_replica(cluster, "meta-0").get("disputed"), "a dispute")
+
+    cluster.start(absent_node)
+
+    wait_until_verified(cluster, "meta-2")
+    wait_until_verified(cluster, "meta-0", divergence_count=1)
+    assert_same_bytes((cluster.mounts[1] / "file").read_bytes(), content)
+    cluster.assert_fsck_passes()
+
+
+@pytest.mark.timeout(240)
+@pytest.mark.cluster_options(meta_scrub_interval="2s")
 def test_nothing_is_rebuilt_or_deleted_without_a_majority(cluster):
     paths = [cluster.mounts[0] / f"file-{index}" for index in range(3)]
     contents = [write_file(path, FILE_SIZE) for path in paths]
