@@ -85,7 +85,7 @@ Result<bool> MeasureStep(Campaign& campaign, Workload& workload, const std::vect
   const bool is_restore_running = options.RunsRestore() && restore.IsRunning();
   step.costs = ComputeCostsPerOperation(ReadCosts(processes), initial_costs, std::max<uint64_t>(step.all.count, 1));
   FIRN_RETURN_IF_ERROR(JudgeStep(options, is_restore_running, hosts, step));
-  PrintProgress(FormatStep(step) + FormatCosts(step.costs));
+  PrintProgress(FormatStep(step) + (options.prints_costs ? FormatCosts(step.costs) : ""));
   report.steps.push_back(step);
   return step.is_held;
 }

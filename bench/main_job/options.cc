@@ -95,6 +95,7 @@ std::optional<int> ParseOptions(int argument_count, char** arguments, Options& o
   app.add_flag("--allow-stale", options.allow_stale, "Count outdated stat answers apart, for caching file systems");
   app.add_flag("--tolerate-faults", options.tolerate_faults, "Accept failed calls and reconnect to restarted mounts");
   app.add_flag("--stop-before-load", options.stop_before_load, "After the setup, stop until SIGCONT");
+  app.add_flag("--costs,!--no-costs", options.prints_costs, "Print the costs of an operation. Default: on");
   app.add_option("--json", options.json_path, "Also write the report to this file as JSON");
   AddWorkloadOptions(app, options);
   AddLoadOptions(app, options);

@@ -49,6 +49,7 @@ struct Options {
   bool allow_stale = false;
   bool tolerate_faults = false;
   bool stop_before_load = false;
+  bool prints_costs = true;
   std::string json_path;
 
   // The first host creates the directories, and runs the restore and the blocked readers.
