@@ -40,3 +40,40 @@ def test_each_command_has_a_manual_page_with_its_options_and_its_own_example(exe
         listed_options = set(re.findall(r"--[\w-]+", " ".join(re.findall(r"^\.B .*", page, re.MULTILINE))))
         hidden_options = {"--help", "--invalidate-only-times"}
         assert set(options.split()) - hidden_options <= listed_options, command
+
+
+def read_tracked_files():
+    """Returns the text of each tracked file by its path. The journal records the past, so it may name former pages."""
+    if not (ROOT_DIRECTORY / ".git").exists():
+        pytest.skip("needs a git checkout")
+    names = subprocess.check_output(["git", "ls-files", "-z", ":!journal"], cwd=ROOT_DIRECTORY, text=True)
+    paths = (ROOT_DIRECTORY / name for name in names.split("\0"))
+    return {path: path.read_text(errors="replace") for path in paths if path.is_file()}
+
+
+def remove_code_blocks(markdown):
+    return re.sub(r"^ *```.*?^ *```", "", markdown, flags=re.MULTILINE | re.DOTALL)
+
+
+def list_anchors(path):
+    """Returns the anchors that GitHub gives the headings of a Markdown file."""
+    headings = re.findall(r"^#+ (.*)", remove_code_blocks(path.read_text()), re.MULTILINE)
+    return {re.sub(r"[^\w -]", "", heading.lower()).replace(" ", "-") for heading in headings}
+
+
+def is_valid_target(path, anchor):
+    return path.exists() and (not anchor or anchor in list_anchors(path))
+
+
+def test_links_and_documentation_paths_exist():
+    broken_targets = []
+    for path, text in read_tracked_files().items():
+        targets = [(ROOT_DIRECTORY, target) for target in re.findall(r"\bdocs/[\w/-]+\.md(?:#[\w-]+)?", text)]
+        if path.suffix == ".md":
+            links = re.findall(r"\]\((?!\w+:)([^)\s]+)\)", remove_code_blocks(text))
+            targets += [(path.parent, link) for link in links]
+        for directory, target in targets:
+            name, _, anchor = target.partition("#")
+            if not is_valid_target(directory / name if name else path, anchor):
+                broken_targets.append(f"{path.relative_to(ROOT_DIRECTORY)}: {target}")
+    assert not broken_targets, "\n".join(["these files or anchors do not exist:", *sorted(set(broken_targets))])
