@@ -29,12 +29,14 @@ constexpr double kSizeSigma = 2;
 
 }  // namespace
 
-std::vector<std::string> MakeDirectoryPaths(const std::string& root, size_t count, Random& random) {
+std::vector<std::string> MakeDirectoryPaths(const std::string& root, size_t count, size_t max_depth, Random& random) {
   std::vector<std::string> paths(count, root);
   for (size_t index = 0; index < count; ++index) {
-    const size_t level_count = std::uniform_int_distribution<size_t>(2, kLevels.size())(random);
+    // The root and the leaf are two further levels.
+    const size_t level_count = std::uniform_int_distribution<size_t>(2, max_depth - 2)(random);
     for (size_t level = 0; level < level_count; ++level) {
-      paths[index] += fmt::format("/{}", kLevels[level][random() % kLevels[level].size()]);
+      const Vocabulary& names = kLevels[level % kLevels.size()];
+      paths[index] += fmt::format("/{}", names[random() % names.size()]);
     }
     paths[index] += fmt::format("/v{}", 20190000 + index);
   }

@@ -11,7 +11,7 @@ namespace firn::campaign {
 using Random = std::mt19937_64;
 
 // Distinct leaf directories of 4 to 8 components, the first of which is `root`. None is an ancestor of another.
-std::vector<std::string> MakeDirectoryPaths(const std::string& root, size_t count, Random& random);
+std::vector<std::string> MakeDirectoryPaths(const std::string& root, size_t count, size_t max_depth, Random& random);
 
 bool IsLeafPath(const std::string& path);
 

@@ -1,4 +1,4 @@
-// The main job as a benchmark. docs/benchmarks.md describes the method.
+// The main job as a benchmark. bench/README.md describes the method.
 #include <fcntl.h>
 #include <sys/resource.h>
 #include <sys/stat.h>

@@ -18,7 +18,7 @@ Model::Model(const Options& options)
       host_count_(options.host_count),
       next_serial_number_(options.host_index) {
   Random random(options.seed);
-  const std::vector<std::string> paths = MakeDirectoryPaths(root_, directories_.size(), random);
+  const std::vector<std::string> paths = MakeDirectoryPaths(root_, directories_.size(), options.max_depth, random);
   double total_weight = 0;
   for (size_t index = 0; index < paths.size(); ++index) {
     directories_[index].path = paths[index];

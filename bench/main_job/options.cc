@@ -40,6 +40,7 @@ void AddWorkloadOptions(CLI::App& app, Options& options) {
   const CLI::Validator& positive = GetPositiveValidator();
   app.option_defaults()->group("Workload");
   app.add_option("--directories", options.directory_count, "Leaf directories")->check(positive);
+  app.add_option("--max-depth", options.max_depth, "Leaves are 4 to this many levels deep")->check(CLI::Range(4, 64));
   app.add_option("--files", options.file_count, "Files with data, which are released and restored")->check(positive);
   AddSize(app, "--bytes", options.total_bytes, "Total size of those files");
   app.add_option("--zipf-exponent", options.zipf_exponent, "Skew of the directories")->check(CLI::Range(0.0, 4.0));

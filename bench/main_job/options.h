@@ -13,7 +13,7 @@ namespace firn::campaign {
 using Clock = std::chrono::steady_clock;
 using Seconds = std::chrono::duration<double>;
 
-// The defaults are the standard size. docs/benchmarks.md describes each field as a command-line option.
+// The defaults are the standard size. bench/README.md describes each field as a command-line option.
 struct Options {
   std::vector<std::string> mounts;
   std::string cluster_directory;  // If set, the benchmark starts and stops a cluster there.
@@ -24,6 +24,7 @@ struct Options {
   size_t host_index = 0;
 
   size_t directory_count = 1000;
+  size_t max_depth = 8;
   size_t file_count = 20000;
   uint64_t total_bytes = 4 * kGiB;
   double zipf_exponent = 0.99;

@@ -17,11 +17,11 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VerificationResult, file_count, byte_count, u
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Costs, fuse_requests, rpcs, rpc_us, cpu_us, context_switches, machine_us)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StepResult, offered_rate, achieved_rate, duration_seconds, all, start_delay,
                                    slowest_call_ms, dropped_count, is_held, is_during_restore, costs)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Options, mounts, cluster_options, directory_count, file_count, total_bytes,
-                                   zipf_exponent, cross_directory_share, max_create_size, seed, duration_seconds,
-                                   hold_seconds, protected_level_count, blocked_reader_count, p99_limit_seconds,
-                                   thread_count, restore, drive_count, mount_latency_seconds, drive_bandwidth,
-                                   allow_stale, tolerate_faults, host_count, host_index)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Options, mounts, cluster_options, directory_count, max_depth, file_count,
+                                   total_bytes, zipf_exponent, cross_directory_share, max_create_size, seed,
+                                   duration_seconds, hold_seconds, protected_level_count, blocked_reader_count,
+                                   p99_limit_seconds, thread_count, restore, drive_count, mount_latency_seconds,
+                                   drive_bandwidth, allow_stale, tolerate_faults, host_count, host_index)
 
 namespace {
 
