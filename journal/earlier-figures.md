@@ -1,6 +1,6 @@
 # Earlier figures
 
-Two former pages of the manual, as of commit `872ef2c`. They name the commits that they measured, and their targets and method are
+Former pages of the manual, as of commits `872ef2c` and `86f512ab`. They name the commits that they measured, and their targets and method are
 those of that time. `docs/performance.md` has the current figures.
 
 ## The main job
@@ -264,3 +264,170 @@ Single-threaded tools on files of 8 KiB, against default MooseFS; idle, `tools -
 
 8 KiB is the largest size that is stored in the shard, so larger files are written and read
 more slowly. Each run of Firn has a new cluster, so its walks include the opening of connections and sessions.
+
+## The figures as of commit `86f512ab`
+
+The main job and the serial tools are from 0.4.0, with small datasets, and the rest from 0.2.0. One VM with 32 AMD EPYC cores and Linux 6.18; MooseFS 3.0.117.
+
+### The main job
+
+Stat, create, rename and unlink by an unprivileged user below 0750 directories, while a bulk restore and 16 blocked readers run in the same
+directories. The datasets are smaller than the standard 20,000 files and 4 GiB. A rate is held if its p99 stays under 10 ms for 30 s.
+Cells give that p99 in ms for each run, in bold if the rate was held. † marks a run in which the virtual CPUs waited over 50 s in total for the host.
+MooseFS has a dataset of 64 MiB, and shares its marks with the run of 0.3.0 before it.
+
+**The goal of twice the rate of default MooseFS is missed.** With 4 mounts Firn's best run holds 0.6 times MooseFS's best, and with 32 mounts its median holds at most 0.31 times.
+
+#### 4 mounts
+
+The host disturbed most runs, so these figures give no median. The two undisturbed runs held 13,000 and 15,500 operations/s.
+
+| System | Operations/s | p99 | Wait for the host, s | Restore, % of the archive's limit |
+| --- | --- | --- | --- | --- |
+| 0.4.0; 8,000 files, 512 MiB | 13,000 | 53.7†; 14.9†; **8.90** | 206; 69; 13 | 56; 78; 81 |
+| | 15,500 | 461†; 25.6†; 10.4 | | |
+| | 18,000 | 2,357†; 201†; 28.2 | | |
+| 0.3.0; the same | 6,000 | 11.6†; 15.8†; 17.4† | 61; 190; 77 | 86; 73; 60 |
+| | 7,500 | 21.3†; 26.0†; 42.2† | | |
+| MooseFS | 26,000 | **3.99**†; 36.0†; 66.4† | | |
+| | 29,000 | 10.4†; 14.3†; 121† | | |
+| 0.4.0; 2,000 files, 64 MiB; repeated afterwards, without the others | 13,000 | **7.12**; 11.2†; 10.4† | 10; 59; 64 | 74; 77; 73 |
+| | 15,500 | **6.51**; 21.5†; 15.6† | | |
+
+- On an earlier, quiet host 0.3.0 held 5,920 to 7,040 operations/s, and MooseFS 26,000 to 29,000.
+- At 15,500/s, in the run that held it, the p50 is 0.95 ms, the p99.9 29.7 ms and the maximum 146 ms.
+- At 18,000/s an operation costs 6.9 FUSE requests, 2.1 RPCs and 1.4 ms of CPU time, polling and the restore included.
+- With `--seed 7 --zipf-exponent 1.2 --directories 300`, no restore and one step of 10 s each, 0.4.0 had a p99 of 8.61 ms at 13,000/s. Version 0.3.0 had 5.83 ms at 5,000/s and 645 ms at 7,500/s.
+- MooseFS with `fsync` of its changelog had a p99 of 5.60 ms at 3,500/s and 21.5 ms at 5,000/s, in one step of 20 s each.
+
+#### 32 mounts
+
+4,000 files of 256 MiB in all.
+
+| System | Operations/s | p99 | Wait for the host, s | Restore, % of the archive's limit |
+| --- | --- | --- | --- | --- |
+| 0.4.0 | 8,000 | 10.5†; **7.37**; **7.76** | 59; 7; 14 | 59; 77; 66 |
+| | 10,000 | 32.4†; **9.76**; 14.9 | | |
+| | 12,000 | 45.6†; 14.7; 28.0 | | |
+| 0.3.0 | 3,000 | 14.7; 28.8; 13.4 | 10; 23; 6 | 72; 73; 72 |
+| | 4,000 | 83.2; 104; 67.4 | | |
+| MooseFS | 22,000 | **5.97**; **5.81**; **5.95** | | |
+| | 26,000 | **8.48**; **5.99**; **6.45** | | |
+
+At 12,000/s an operation costs 9.4 FUSE requests, 2.2 RPCs and 1.7 to 1.9 ms of CPU time.
+
+```sh
+scripts/build firn campaign client_load
+ladder="python3 bench/compare/ladder.py"      # add --firn PATH for another build
+$ladder firn --mount-count 4 --files 8000 --bytes 512MiB --rate 13000,15500,18000 --duration 90s --details
+$ladder firn --mount-count 32 --files 4000 --bytes 256MiB --rate 8000,10000,12000 --duration 90s --details
+$ladder moosefs --mount MOOSEFS/{0..3} --allow-stale --protected-levels 2 --files 8000 --bytes 64MiB \
+  --rate 26000,29000 --duration 60s
+```
+
+#### Serial tools
+
+One process on 3,000 files of 8 KiB, 100 to a directory, in files a second. Three alternating runs on a quiet host, with a slightly earlier build of 0.4.0.
+
+| Command | Firn | MooseFS | Ratio of the medians |
+| --- | --- | --- | --- |
+| `tar -xf`, as root | 337; 320; 327 | 378; 349; 375 | 0.87 |
+| `chmod -R g+w` | 1,534; 1,456; 1,450 | 3,119; 2,883; 3,031 | 0.48 |
+| `rm -rf` | 1,280; 1,189; 1,170 | 3,230; 2,968; 2,960 | 0.40 |
+
+### Failover, restores and one directory
+
+Measured on 0.2.0. Cells list each run, with the median of three in bold. † marks steal time above 2% of the machine's CPU time.
+
+| Work | Target | Firn | Result | 0.1.0 | `baseline` |
+| --- | --- | --- | --- | --- | --- |
+| Slowest call with a leader killed at 14,700/s (earlier builds: 4,080/s), s | No error, 1.5 | **1.24**; 1.12; 1.81† | Met, except in run 3 | **1.40**; 1.38; 1.75 | 2.33; 1.57 |
+| Restore alone, % of the archive's limit | 90 | 88†; 92; **91** | Met, except in run 1 | **85**†; 82; 91 | **90**†; 93; 90 |
+| Restore beside 16 readers, % | 70 | 66†; **69**; 74 | **Missed**; 5.3× version 0.1.0 | 13; **13**; 12 | 15; **14**; 11 |
+| 3,000 library clients in one directory, steps of 3 s, p99 under 100 ms, operations/s | 55,000 | Under 30,000; 42,000; **30,000** | 55% of the target, **missed** | | |
+
+The restores use 8,000 files and 256 MiB, with a limit of 26 s; four to six such clusters ran at once.
+
+```sh
+volumes=--cluster-option=--archive-volume-size=16MiB
+$ladder kill --files 4000 --bytes 128MiB $volumes --archive-bandwidth 2MiB --rate 14700 --duration 8s --kill-leader 4
+# With 16 readers or 0. SIGUSR1 to `campaign` ends the load once the restore has ended.
+$ladder restore --files 8000 --bytes 256MiB $volumes --archive-bandwidth 1536KiB --blocked-readers 16 \
+  --threads 8 --rate 100 --duration 280s
+build/bin/firn cluster up --dir CLUSTER --mounts 0
+build/bin/client_load mix --config CLUSTER/firn.toml --clients 3000 --threads 10 --directories 1 --max-calls 1 \
+  --step-seconds 3 --rate 30000 42000 55000 70000
+```
+
+### Metadata throughput
+
+Measured on 0.2.0. `mdtest -F -C -T -r -u` on 12,800 files, in files a second at the better of 32 and 128 processes: median and range. The target is 2×.
+These runs are from another machine of the same size, with Linux 7.3 and a slightly later build. Firn ran three times, the others twice.
+
+| Work | Firn | MooseFS | Speed ratio | 0.1.0 | `baseline` |
+| --- | --- | --- | --- | --- | --- |
+| create | 34,947 (26,075 to 49,931) | 23,379 (23,037 to 23,721) | 1.49×, **missed** | 28,953, 1.21× | 9,260, 3.77× |
+| stat | 217,041 (213,801 to 261,343) | 50,909 (50,636 to 51,183) | 4.26× | 86,349, 2.51× | 50,208, 4.32× |
+| unlink | 38,879 (36,274 to 52,840) | 25,458 (25,254 to 25,663) | 1.53×, **missed** | 29,207, 1.33× | 6,069, 6.41× |
+
+```sh
+python3 bench/compare --firn firn=build/bin/firn --mounts moosefs=/mnt/0,/mnt/1,/mnt/2,/mnt/3 \
+  mdtest --mdtest PATH --mdtest-files 12800 --mdtest-processes 32,128
+```
+
+### Ordinary programs
+
+Measured on 0.2.0. The target is 1× MooseFS, and 28 of the 36 figures reach it. Firn has the median and range of three runs, MooseFS the better
+of only two (the worse in brackets). The host disturbed the first run of each. The earlier builds ran once, with Firn's speed ratio
+beside each figure; the host disturbed their first eight rows and the tools of 0.1.0, which inflates those ratios.
+
+The tools work on files of 8 KiB, the largest that are stored in the shard. fio syncs its writes, and
+reads on another mount, without dropping the servers' caches.
+Writes of 4 KiB are 19 to 30% slower than in the one run of 0.1.0.
+
+| Work | Firn | MooseFS | Speed ratio | 0.1.0 | `baseline` |
+| --- | --- | --- | --- | --- | --- |
+| `git clone`, 150 files, s | 0.598 (0.501 to 0.743) | 0.749 (1.19) | 1.25× | 2.08, 3.48× | 1.1, 1.84× |
+| `git clone`, 1,500 files, s | 3.73 (3.41 to 4.34) | 5.38 (8.26) | 1.44× | 14.7, 3.94× | 6.44, 1.73× |
+| `import numpy`, s | 0.333 (0.277 to 0.41) | 0.363 (0.539) | 1.09× | 0.79, 2.37× | 0.409, 1.23× |
+| `import xarray`, s | 1.38 (1.33 to 1.86) | 1.64 (2.79) | 1.19× | 3.14, 2.28× | 3.9, 2.83× |
+| `make -j8`, 30 sources, s | 0.436 (0.417 to 0.665) | 1.12 (2.56) | 2.57× | 2.74, 6.28× | 2.59, 5.94× |
+| `make -j8`, 300 sources, s | 3.36 (3.33 to 6.29) | 9.95 (19.3) | 2.96× | 19.4, 5.77× | 15.5, 4.61× |
+| `ncks -3`, 8 MiB, s | 0.246 (0.242 to 0.638) | 0.394 (0.525) | 1.60× | 0.859, 3.49× | 0.984, 4.00× |
+| `ncks -3`, 80 MiB, s | 1.46 (1.4 to 4.01) | 3.58 (4.28) | 2.45× | 6.81, 4.66× | 11.2, 7.67× |
+| untar as root, 100 files, files/s | 335 (100 to 419) | 340 (273) | 0.99×, **missed** | 149, 2.25× | 160, 2.09× |
+| untar as root, 1,000 files, files/s | 349 (104 to 398) | 326 (245) | 1.07× | 134, 2.60× | 178, 1.96× |
+| untar without chown and chmod, 100 files, files/s | 606 (161 to 705) | 340 (268) | 1.78× | 247, 2.45× | 213, 2.85× |
+| untar without chown and chmod, 1,000 files, files/s | 682 (179 to 691) | 357 (274) | 1.91× | 372, 1.83× | 269, 2.54× |
+| `ls -lR`, 100 files, files/s | 4,256 (2,697 to 5,016) | 3,657 (3,426) | 1.16× | 3,228, 1.32× | 3,853, 1.10× |
+| `ls -lR`, 1,000 files, files/s | 13,556 (5,416 to 15,087) | 3,924 (3,062) | 3.45× | 2,101, 6.45× | 6,052, 2.24× |
+| `find`, 100 files, files/s | 10,441 (8,240 to 10,697) | 15,468 (12,452) | 0.68×, **missed** | 2,475, 4.22× | 2,684, 3.89× |
+| `find`, 1,000 files, files/s | 67,516 (24,240 to 70,437) | 58,522 (42,361) | 1.15× | 21,837, 3.09× | 19,347, 3.49× |
+| `du`, 100 files, files/s | 5,769 (3,639 to 6,116) | 6,160 (5,853) | 0.94×, **missed** | 2,062, 2.80× | 2,417, 2.39× |
+| `du`, 1,000 files, files/s | 30,117 (16,664 to 31,505) | 12,647 (8,229) | 2.38× | 2,534, 11.89× | 9,371, 3.21× |
+| Reading each file, 100 files, files/s | 1,913 (1,436 to 1,917) | 931 (692) | 2.05× | 1,391, 1.38× | 998, 1.92× |
+| Reading each file, 1,000 files, files/s | 1,661 (671 to 1,729) | 994 (730) | 1.67× | 418, 3.97× | 1,293, 1.28× |
+| `rm -rf`, 100 files, files/s | 1,010 (311 to 1,176) | 2,295 (2,003) | 0.44×, **missed** | 483, 2.09× | 718, 1.41× |
+| `rm -rf`, 1,000 files, files/s | 1,278 (371 to 1,386) | 2,838 (2,272) | 0.45×, **missed** | 1,021, 1.25× | 795, 1.61× |
+| fio `write` of 2 MiB, `bs=4k`, MiB/s | 42.6 (20.4 to 48.8) | 40.8 (29.9) | 1.04× | 60.6, 0.70× | 74.1, 0.57× |
+| fio `write` of 16 MiB, `bs=4k`, MiB/s | 61.8 (24.8 to 81.2) | 41 (20.1) | 1.51× | 76.2, 0.81× | 61.3, 1.01× |
+| fio `read` of 2 MiB, `bs=4k`, MiB/s | 182 (154 to 182) | 333 (250) | 0.55×, **missed** | 105, 1.73× | 200, 0.91× |
+| fio `read` of 16 MiB, `bs=4k`, MiB/s | 552 (225 to 552) | 485 (372) | 1.14× | 112, 4.93× | 308, 1.79× |
+| fio `randwrite` of 2 MiB, `bs=4k`, MiB/s | 48.8 (24.1 to 51.3) | 19.4 (12.5) | 2.52× | 66.7, 0.73× | 62.5, 0.78× |
+| fio `randwrite` of 16 MiB, `bs=4k`, MiB/s | 54.4 (27.8 to 54.4) | 23.6 (16.3) | 2.31× | 72.1, 0.75× | 48.6, 1.12× |
+| fio `randread` of 2 MiB, `bs=4k`, MiB/s | 10 (4.9 to 13.1) | 10.5 (7.87) | 0.95×, **missed** | 5.15, 1.94× | 4.94, 2.02× |
+| fio `randread` of 16 MiB, `bs=4k`, MiB/s | 15.4 (5.56 to 16.6) | 10.5 (8.98) | 1.47× | 7.92, 1.94× | 7.38, 2.09× |
+| fio `write` of 512 MiB, `bs=1M`, MiB/s | 456 (212 to 507) | 357 (153) | 1.28× | 441, 1.03× | 274, 1.66× |
+| fio `read` of 512 MiB, `bs=1M`, MiB/s | 892 (392 to 981) | 627 (378) | 1.42× | 900, 0.99× | 723, 1.23× |
+| fio `write` of 64 MiB, `bs=1M`, 4 jobs, MiB/s | 388 (139 to 395) | 294 (125) | 1.32× | 395, 0.98× | 252, 1.54× |
+| fio `read` of 64 MiB, `bs=1M`, 4 jobs, MiB/s | 1,333 (627 to 1,524) | 1,524 (660) | 0.87×, **missed** | 1,455, 0.92× | 587, 2.27× |
+| fio `write` of 512 MiB, `bs=1M`, 4 jobs, MiB/s | 472 (228 to 540) | 318 (90.4) | 1.48× | 570, 0.83× | 258, 1.83× |
+| fio `read` of 512 MiB, `bs=1M`, 4 jobs, MiB/s | 2,349 (724 to 2,393) | 1,403 (295) | 1.67× | 1,778, 1.32× | 713, 3.29× |
+
+```sh
+python3 bench/compare --firn firn=build/bin/firn --mounts moosefs=/mnt/0,/mnt/1,/mnt/2,/mnt/3 \
+  applications tools small-io streaming --tool-files 100 --small-io-mib 16 --streaming-mib 512
+```
+
+It needs fio, git, make, gcc, nco, python3-xarray and python3-netcdf4. `--help` lists further workloads, for the restore
+queue and Firn's commands, which have no current figures.

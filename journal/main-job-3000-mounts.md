@@ -23,7 +23,7 @@ takes 4 to 5 ms, and each machine's packets pass through one user-space thread. 
 **The limit** is that thread, which saturates near 80,000 packets a second ([scale-network.md](scale-network.md)). An operation needs one request and one reply.
 The busiest directory gets 13% of them and its shard a twelfth of the rest, together 20%: 80,000 / 2 / 0.2 = **200,000 operations a second**, and 40,000 in one directory or
 file. The cores would allow 380,000: 127 us for each operation as in MooseFS, and a measured 100 us for each packet. A phase's limit is its least number of requests at these
-rates. That of the start is 42 ms of CPU time for each mount, as measured on one machine, and that of the restore is the [archive's](../docs/benchmarks.md#the-archives-limit).
+rates. That of the start is 42 ms of CPU time for each mount, as measured on one machine, and that of the restore is the [archive's](../bench/README.md#the-archives-limit).
 
 ## First run: 27a143c, with a counter of FUSE requests
 

@@ -1,4 +1,4 @@
-"""Runs `campaign` once and prints its report as one line. docs/benchmarks.md describes the line.
+"""Runs `campaign` once and prints its report as one line. bench/README.md describes the line.
 
 Options that are not listed here, such as --rate, go to `campaign`. Without --mount, it runs on a new Firn cluster
 under $TMPDIR. The exit status is that of `campaign`.
