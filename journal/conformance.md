@@ -98,8 +98,7 @@ guest was so starved that no call of a stress test completed. With one worker, 8
 | fsx of xfstests 51346b3c, with the options below but `-U` | 2,960 to 8,138 operations in each run of 40 s, without a failure |
 | fsx with `-U` | 4 of 5 runs failed after 60 to 2,281 operations: a read gave `EFAULT`. The fifth ran under `strace`. No byte was wrong |
 
-The mount logs that the read's buffer "may be a shared mapping of a Firn file", although fsx unmaps the file before its next operation. So the known issue of io_uring is wider than its
-test. The cause was not found. `HasWritableMapping` answers yes if it cannot open the thread's `maps`, which would fit a worker thread of io_uring that has exited.
+The same binary later passed every run with `-U` that no stall of the machine ended. `bugs/foreign-registry-entry.md` has a cause that gives the same failure at the same operation.
 
 ## Repeating the runs
 

@@ -104,6 +104,8 @@ Task<bool> StoreInMappedBuffer(pid_t thread, Fid source, uint64_t offset, std::s
                                std::vector<Fid> mapped_fids) {
   if (data.empty() || (mapped_fids.empty() && !MappingRegistry::HasOtherMount())) co_return true;
   const auto is_on_firn = [mapped_fids](dev_t device, Fid fid) {
+    // Any process can lock a byte of the registry, and a dying mount's entry can outlast its device number.
+    if (GetShard(fid) < kFirstShard) return false;
     return std::ranges::find(mapped_fids, fid) != mapped_fids.end() || MappingRegistry::IsOtherMount(device);
   };
   // This comes first because ReadSystemCall waits for a running thread, such as the submitter of an AIO request.

@@ -4,11 +4,15 @@
 
 #include <cstdint>
 
+#include "runtime/kernel.h"
+
 namespace firn {
 namespace {
 
-// A process has one mount. This descriptor belongs to no FUSE connection.
+// A process has one mount. This descriptor belongs to no FUSE connection. A simulation must not share state with the
+// machine's mounts, and gets none.
 int GetLockDescriptor() {
+  if (GetKernel().IsSimulated()) return -1;
   static const int descriptor = open("/dev/fuse", O_RDONLY | O_CLOEXEC);
   return descriptor;
 }

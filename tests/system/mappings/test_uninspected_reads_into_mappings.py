@@ -3,10 +3,12 @@
 import contextlib
 import ctypes
 import errno
+import fcntl
 import mmap
 import os
 import subprocess
 import threading
+from pathlib import Path
 
 import pytest
 
@@ -76,6 +78,15 @@ def test_read_into_a_mapping_is_stored_or_fails(stopped_cluster, method, has_wri
         return
     assert reader.result(timeout=60) == READ_SIZE
     assert_same_bytes(remote_path.read_bytes()[:READ_SIZE], content)
+
+
+def test_registry_entry_for_another_file_system_does_not_fail_a_read(directory):
+    """The locked byte claims that the device of the ring's own mappings is a Firn mount; see MappingRegistry."""
+    content = write_file(directory / "source", READ_SIZE)
+    with IoUring() as ring, Path("/dev/fuse").open("rb", buffering=0) as registry:
+        fcntl.lockf(registry, fcntl.LOCK_SH, 1, ring.get_device())
+        with open(os.open(directory / "source", os.O_RDONLY | os.O_DIRECT), "rb") as source:
+            assert ring.read(source.fileno(), READ_SIZE, 0) == content
 
 
 @expect_failure("io_uring's uncached reads give EFAULT in a process that has a writable mapping", raises=OSError)

@@ -42,6 +42,10 @@ class IoUring:
         self._rings.close()
         os.close(self._descriptor)
 
+    def get_device(self):
+        """The device number of the ring's shared mappings."""
+        return os.fstat(self._descriptor).st_dev
+
     def read(self, descriptor, length, offset):
         buffer = ctypes.create_string_buffer(length)
         byte_count = self._run_request(OP_READ, descriptor, buffer, offset)
