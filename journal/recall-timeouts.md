@@ -64,6 +64,22 @@ Checking the file's version afterwards would help only while no other mount writ
 
 **Tests.** `coherent_write_test.cc`, `split_write_test.cc`, `test_calls_ahead_of_late_commits.py`, `test_healthy_writers_beside_stat.py`.
 
+## One lost poll was enough
+
+A writer with a buffer repeats a lost poll after 0.8 s, within the shard's 1 s. But before its first write it has long polls, which it repeats only after 1.4 s. In 1 of 580 seeds, a read went on without
+a healthy client's buffer 1.2 s after a partition of 20 ms. That seed had shifted, so the causes come from random sweeps of one writer, one reader and one loss. The first sweeps found nothing in 10,000 rounds: their loss was never over 1 s before the read.
+
+| Case | Fix |
+| --- | --- |
+| The silence, or an unanswered probe, began before the write, so the read waited for little or no time. This matches the seed's log | A session's first recall waits for its own 1 s, unless the session has been silent for 2 s. Later recalls share that wait until a probe is answered |
+| The recall was lost, and the first write followed while the shard waited | That write replaces any outstanding long poll, which then fetches the recall |
+| The same, but the write followed the shard's timeout, and its `close` reported a read that had missed nothing | While a poll is overdue, a write waits for the pending renewal of its mode |
+
+With the first fix alone, 18 of 1,200 rounds with one lost poll failed; with all three, none. Short polls for every session with a writable file would need no such cases, but cost an idle open file
+2.5 times the polls, and each create another one. **Cost:** at most one poll for the first buffered write in 5 s. The first `stat` beside a writer that has been silent for under 2 s waits for 1 s instead of the rest of that second.
+
+**Tests.** `LostPollTest` and `PausedWriterDelaysOnlyTheFirstStat` in `coherent_write_test.cc`.
+
 ## Packet loss at the leader
 
 An audit had one `ETIMEDOUT` from a healthy mount's `close` in 137,305 calls, while a metadata node lost packets. `test_close_succeeds_while_the_leader_loses_packets` showed it in 2 of 8 runs, with a loss of 30% for all

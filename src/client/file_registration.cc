@@ -103,8 +103,8 @@ bool FileRegistration::MayHaveRemoteBuffer() const {
 
 // An outage must not slow down every write.
 bool FileRegistration::IsWriteModeOutdated() {
-  return GetWriteMode() >= pb::WRITE_SOLE && file_.session.GetHandles().HasWriteModeExpired(file_.fid) &&
-         GetNow() < renewal_deadline_;
+  return GetWriteMode() >= pb::WRITE_SOLE && GetNow() < renewal_deadline_ &&
+         (file_.session.GetHandles().HasWriteModeExpired(file_.fid) || file_.session.IsPollOverdue());
 }
 
 Task<> FileRegistration::WaitForWriteMode() {

@@ -284,6 +284,8 @@ Duration Session::GetPollMargin() const {
 }
 
 bool Session::IsPollTooLong() const {
+  // A long poll may have been lost with a recall, and its repeat would then come after that recall's timeout.
+  if (GetNow() < short_polls_end_time_ && !is_poll_short_) return true;
   const bool needs_short_polls = GetNow() < short_polls_end_time_ || handles_.HasWritableFile();
   return needs_short_polls && poll_timeout_time_ > GetNow() + GetPollDuration() + GetPollMargin();
 }
@@ -449,8 +451,9 @@ Task<> Session::Poll(pb::PollRequest request) {
     request.set_wait_ms(ToMilliseconds(duration));
     const Duration timeout = duration + GetPollMargin();
     poll_timeout_time_ = GetNow() + timeout;
+    is_poll_short_ = duration == kMinPollDuration;
     const TimePoint deadline = GetNow() + timeout + kPollAttemptTimeout + context_.router.GetExtraTimeout();
-    const TimePoint send_time = GetNow();
+    const TimePoint send_time = poll_send_time_ = GetNow();
     auto response = co_await context_.router.Call(shard_, methods::kPoll, request, deadline, timeout, report_on_retry);
     if (response.ok()) positions_.CancelSessionReport();
     if (response.code() == pb::SESSION_EXPIRED) {

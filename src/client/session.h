@@ -84,6 +84,8 @@ class Session {
   void RecordBufferedWrite();
   // Keeps them short until the handle of `fid` is released, because it may buffer writes at any time.
   void RecordWritableFile(Fid fid);
+  // Whether the latest poll may have been lost with a recall, which the shard may since have given up.
+  bool IsPollOverdue() const { return GetNow() >= poll_send_time_ + kLongPollDuration; }
   // For the next poll.
   void ReportBuffer(pb::BufferReport report) { buffer_reports_[report.fid()] = std::move(report); }
 
@@ -211,7 +213,9 @@ class Session {
   int required_filter_count_ = 0;           // That the shard needs even if they are unchanged.
   std::vector<pb::PageState> page_states_;  // Sent with acknowledged_sequences_.
   int late_poll_count_ = 0;      // Consecutive polls of full duration that have used over half of the usual margin.
-  TimePoint poll_timeout_time_;  // Of the latest poll.
+  TimePoint poll_timeout_time_;  // Of the latest poll, like the next two.
+  TimePoint poll_send_time_;
+  bool is_poll_short_ = true;
   std::optional<pb::LeaderTime> unechoed_time_;  // Of the latest poll response, until the next poll.
   TimePoint poll_response_time_;
   TimePoint contact_time_;  // See RecordContact.

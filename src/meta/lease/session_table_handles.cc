@@ -224,6 +224,7 @@ std::optional<TimePoint> SessionTable::RecallWriteMode(uint64_t session_id, Fid 
   if (writer->IsSilentSince(now - kBufferReportTimeout)) recall.report.reset();
   // A query ends the writer's poll. Only a probe shows that its messages arrive, but late.
   if (keeps_content && writer->probe_sequence == 0) writer->SendProbe();
+  if (keeps_content) writer->recall_time = std::min(writer->recall_time, now);
   if (writer->IsSilentSince(now - std::max(silence_timeout, kWriteModeDuration))) recall.start_time = now;
   if (!writer->IsSilentSince(now - silence_timeout) && !(keeps_content && writer->IsProbeOverdue(silence_timeout))) {
     recall.has_timed_out |= now >= recall.start_time + kRecallTimeout;
@@ -233,6 +234,10 @@ std::optional<TimePoint> SessionTable::RecallWriteMode(uint64_t session_id, Fid 
     const bool waits_as_change =
         cause == RecallCause::kChange || (cause == RecallCause::kAttributeRead && recall.rejects_reports);
     if (waits_as_change ? !recall.has_timed_out : recall.slow_duration < read_timeout) return recall.next_query_time;
+  } else if (keeps_content && !writer->IsSilentSince(now - kWriteModeDuration)) {
+    // The writer may have lost a long poll before its first write, so the time before the recall does not count.
+    const TimePoint deadline = writer->recall_time + kMinSilenceTimeout;
+    if (now < deadline) return std::min(deadline, recall.next_query_time);
   }
   if (keeps_content && !handles_.MayHaveStaleReaders(writer_id, fid)) {
     spdlog::warn(

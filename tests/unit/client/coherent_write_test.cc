@@ -369,6 +369,79 @@ TEST_F(CoherentWriteTest, StatWaitsLongerForAWriterOnACongestedLink) {
   EXPECT_EQ(HealAndClose(), pb::OK);
 }
 
+// `first_` loses one poll while it has no buffer, so it repeats that poll only after 1.4 s.
+class LostPollTest : public CoherentWriteTest {
+ protected:
+  void WaitForNextPoll(bool drops_poll) {
+    bool is_sent = false;
+    filter_ = [&](const sim::Message& message) {
+      const bool is_poll = &message.source == first_.process && message.method == methods::kPoll.id;
+      return !is_poll || std::exchange(is_sent, true) || !drops_poll;
+    };
+    while (!is_sent) world_.RunFor(1ms);
+    filter_ = nullptr;
+  }
+
+  void ExpectStatToSeeBufferedWrite(Duration stat_delay) {
+    EXPECT_EQ(CountRequests(first_, first_->Write(handle_, 8, "a", {.is_coherent = true})), 0);
+    world_.RunFor(stat_delay);
+    EXPECT_EQ(Run(second_, second_->GetAttributes(root_, fid_))->attributes.size(), 9);
+    EXPECT_EQ(HealAndClose(), pb::OK);
+  }
+};
+
+TEST_F(LostPollTest, StatWaitsForAWriterThatWasSilentBeforeItsWrite) {
+  EXPECT_EQ(HealAndClose(), pb::OK);
+  world_.RunFor(10s);  // Ends the short polls.
+  WaitForNextPoll(/*drops_poll=*/false);
+  world_.RunFor(900ms);
+  handle_ = Open(first_, fid_);
+  WaitForNextPoll(/*drops_poll=*/true);
+  world_.RunFor(700ms);
+  ExpectStatToSeeBufferedWrite(/*stat_delay=*/350ms);
+}
+
+TEST_F(LostPollTest, StatWaitsForAWriterThatMissedAProbeBeforeItsWrite) {
+  EXPECT_EQ(HealAndClose(), pb::OK);
+  const Fid other_fid = CreateFile(second_, "other");
+  world_.RunFor(10s);
+  EXPECT_OK(Run(first_, first_->GetAttributes(root_, other_fid)));
+  WaitForNextPoll(/*drops_poll=*/true);
+  second_.process->Spawn(EmptyFile(*second_.client, other_fid));  // The late acknowledgement starts the probes.
+  world_.RunFor(1320ms);
+  handle_ = Open(first_, fid_);
+  ExpectStatToSeeBufferedWrite(/*stat_delay=*/0s);
+}
+
+TEST_F(LostPollTest, FirstWriteAfterALostRecallGivesNoError) {
+  EXPECT_EQ(HealAndClose(), pb::OK);
+  for (const Duration write_delay : {700ms, 1100ms}) {
+    world_.RunFor(10s);
+    WaitForNextPoll(/*drops_poll=*/false);
+    handle_ = Open(first_, fid_);
+    DropRepliesToWriter();
+    const auto inode = world_.Start(*second_.process, second_->GetAttributes(root_, fid_));
+    world_.RunFor(20ms);
+    filter_ = nullptr;
+    world_.RunFor(write_delay);
+    Run(first_, first_->WaitForWriteMode(handle_));
+    EXPECT_OK(Run(first_, first_->Append(handle_, "a", {.is_coherent = true})));
+    world_.RunFor(2s);
+    EXPECT_EQ(HealAndClose(), pb::OK) << ToMilliseconds(write_delay);
+  }
+}
+
+TEST_F(CoherentWriteTest, PausedWriterDelaysOnlyTheFirstStat) {
+  const Fid other_fid = CreateFile(first_, "other");
+  EXPECT_OK(Write(first_, Open(first_, other_fid), 0, "a"));
+  EXPECT_OK(Write(first_, handle_, 8, "a"));
+  first_.process->Pause();
+  world_.RunFor(500ms);
+  const TimePoint start_time = world_.GetNow();
+  for (const Fid fid : {fid_, other_fid}) EXPECT_OK(Run(second_, second_->GetAttributes(root_, fid)));
+  EXPECT_LE(world_.GetNow() - start_time, 1100ms);
+}
+
 // Each message of `first_` takes longer than a sixteenth of the silence timeout, but none waits in a queue.
 class DistantWriterTest : public CoherentWriteTest {
  protected:
