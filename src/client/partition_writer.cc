@@ -21,7 +21,10 @@ Fid ConvertMutation(pb::Mutation& mutation) {
     *update.mutable_set_acl() = mutation.set_xattr();
   }
   if (update.fid() != 0) *mutation.mutable_update_directory() = std::move(update);
-  const pb::DirectoryEntry& removed = mutation.has_remove() ? mutation.remove().entry() : mutation.rename().target();
+  const pb::Rename& rename = mutation.rename();
+  // Such a rename removes nothing, so it was refused for the split of a parent.
+  if (mutation.has_rename() && (rename.no_replace() || rename.target().fid() == rename.source().fid())) return 0;
+  const pb::DirectoryEntry& removed = mutation.has_remove() ? mutation.remove().entry() : rename.target();
   return S_ISDIR(removed.type()) ? removed.fid() : mutation.update_directory().fid();
 }
 

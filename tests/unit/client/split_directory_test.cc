@@ -95,6 +95,17 @@ TEST_F(SplitDirectoryTest, CachedAbsenceEndsWithTheSplit) {
   EXPECT_OK(Run(second_, second_->Lookup(root_, directory_, name)));
 }
 
+// `second_` knows neither split, and has an outdated hint that the target is the moved directory.
+TEST_F(SplitDirectoryTest, RenameThatRemovesNoDirectoryFollowsTheSplitOfItsParent) {
+  const std::string target_name = FindName(1);
+  EXPECT_OK(Run(second_, CreateNode(second_, "source")));
+  const Fid moved = Run(second_, second_->CreateDirectory(root_, directory_, target_name, 0777, kOwnShard))->fid();
+  EXPECT_OK(Run(first_, first_->Rename(root_, directory_, target_name, directory_, "moved")));
+  EXPECT_OK(Run(first_, first_->SplitDirectory(root_, moved)));
+  EXPECT_OK(Split());
+  EXPECT_OK(Run(second_, second_->Rename(root_, directory_, "source", directory_, target_name, /*no_replace=*/true)));
+}
+
 TEST_F(SplitDirectoryTest, PagesHaveEachNameOnceAndInOrder) {
   std::set<std::string> names;
   for (int index = 0; index < 400; ++index) {
