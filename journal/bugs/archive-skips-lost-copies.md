@@ -10,7 +10,8 @@
 
 **Cost.** A batch that contains archived resident files asks each archive node once, and waits up to 1 s for a silent one.
 
-**Failed attempt.** With the 2 s of a release, the request exceeded the simulator's bound on calls.
+**Failed attempt.** With the 2 s of a release, the request exceeded the simulator's bound on calls. With 1 s it still did so in 1 of 12,000 seeds, by 5 ms: a leadership transfer just
+before the end of the wait made the next leader repeat it. The wait is now 0.9 s. Subtracting the request's age would have left a repeat after a failover no time to confirm a copy.
 
 **Limit.** The policy finds the loss only at a release. `../errors-are-not-absence.md` closes two further gaps: released files, and silent nodes.
 

@@ -16,7 +16,8 @@ namespace firn::meta::hsm {
 namespace {
 
 constexpr Duration kConfirmTimeout = 2s;
-constexpr Duration kArchiveConfirmTimeout = 1s;  // A silent node delays an archive request by this long.
+// A silent node delays an archive request by this long. A leadership transfer repeats that, and both stay below 2 s.
+constexpr Duration kArchiveConfirmTimeout = 900ms;
 constexpr Duration kMaxBackendWait = 6s;  // Leaves a release the time for its other steps within kRequestTimeout.
 constexpr Duration kPendingAnswerPause = 50ms;
 // A repeat that travels longer than the first request must still accept the answer that this one has asked for.
