@@ -135,8 +135,7 @@ std::vector<std::string> ContentModel::GetCandidates(const Operation& reader, co
 // that `reader` must see.
 bool ContentModel::HasReportedSize(const Operation& reader, const History& history) const {
   std::vector<const Operation*> writes = FindForeignUncommittedWrites(reader, history);
-  const auto versions = versions_.find(reader.fid);
-  if (writes.empty() || versions == versions_.end()) return false;
+  if (writes.empty()) return false;
   std::ranges::sort(writes, {}, [](const Operation* write) { return std::pair(write->write_start, write->id); });
   const auto is_reachable = [&](uint64_t base_size, TimePoint base_time) {
     std::set<uint64_t> sizes = {base_size};
@@ -151,7 +150,9 @@ bool ContentModel::HasReportedSize(const Operation& reader, const History& histo
     }
     return sizes.contains(reader.attributes->size());
   };
-  for (size_t index = versions->second.size(); index > 0; --index) {
+  // A file has no version if its only writer has died before its commit.
+  const auto versions = versions_.find(reader.fid);
+  for (size_t index = versions == versions_.end() ? 0 : versions->second.size(); index > 0; --index) {
     const Version& version = versions->second[index - 1];
     if (version.applied_at <= reader.end && is_reachable(version.content.size(), version.applied_at)) return true;
     if (version.change->GetVisibleTime(version.applied_at, lease_duration_) < reader.start) return false;
