@@ -10,8 +10,6 @@ All are from reading, unless the row says otherwise.
 | Effect | Where |
 | --- | --- |
 | Observed with [3,000 mounts](main-job-3000-mounts.md): appends and unaligned writes to one file give `ETIMEDOUT` without a fault. | `mutation_service.cc` |
-| Observed in 4 of 5 runs of `fsx -U` with releases: an uncached read by io_uring gave `EFAULT` although the process had unmapped its file. The cause is unknown | `conformance.md` |
-| Observed in 1 of 580 seeds (`firn_sim --seed 4` at 6ef850d8): 1.2 s after a partition of 20 ms, a read went on without a healthy client's buffer, whose append gave `ETIMEDOUT`. The client had an unanswered probe, probably behind a lost poll. It is a form of the README's issue of late messages | `session_table_handles.cc` |
 | `firn find --unused-for` follows the atime and the mtime, so it lists a file that was only read through a mapping for the whole period, and a fresh copy by `cp -p` | `docs/users/using-firn.md` |
 | The change log orders two shards' records by their clocks, and has no record of a cross-shard change that was planned before `register` enabled it. It has not run on a full metadata disk | `change-log.md` |
 | A takeover restarts a waiting read's `restore_timeout`, and an `hsm cancel` during the pause can miss that read. Observed: a pause of 2.1 s with a million directories, on a loaded machine | `takeover.md` |
@@ -38,7 +36,7 @@ All are from reading, unless the row says otherwise.
 | The `open` after a create can still fail for a squashed root. A cross-shard `unlink` returns before its quota is freed | |
 | Cached names after a suspension, `munmap` before Linux 6.16, and one fault near saturation could not be tested | `unsettled-reports.md` |
 | A wiped metadata node took 67 to 204 s to catch up beside bulk work (observed at a load average of 200) | |
-| A restore of a 0.2.0 backup deletes again what 0.2.0 undeleted after it. A restore adds a missing location without regard to failure domains, and nothing separates two copies that are in one. A drain onto too small nodes may wait without a message. An interrupted import may leave a private directory at 0755 | `bugs/archive-copies-in-one-domain.md` |
+| A restore of a 0.2.0 backup deletes again what 0.2.0 undeleted after it. A restore adds a missing location without regard to failure domains, and nothing separates two copies that are in one. A drain onto too small nodes may wait without a message | `bugs/archive-copies-in-one-domain.md` |
 | In an outage, a truncation can exceed 30 s if its dirty pages exceed the write buffer. | `bugs/kernel-drops-dirty-pages.md` |
 | A checkpoint repeats if its shard logs over 32 times `raft_retained_bytes` meanwhile. A storage node does not start if it cannot list a directory | `recorded-waits.md` |
 | Beside an unreplayed segment, a reader with an outdated layout may time out. A crash while spare log segments are cleared may bring back a deleted replica | |

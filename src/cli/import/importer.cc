@@ -334,7 +334,9 @@ Task<Result<Fid>> Importer::PrepareDirectory(ManifestBatch& batch) {
     return ChangesPathOf(*other, batch) || ChangesPathOf(batch, *other);
   };
   while (std::any_of(preparing_batches_.begin(), position, conflicts)) co_await directory_prepared_.Wait();
-  const Result<Fid> directory = co_await ResolveDirectory(batch.directory);
+  // The import may end before SetAttributes, so a private directory is created with its mode.
+  const uint32_t mode = batch.owner ? batch.owner->mode() : kImplicitDirectoryMode;
+  const Result<Fid> directory = co_await ResolveDirectory(batch.directory, mode);
   if (!directory.ok() || !batch.owner) co_return directory;
   batch.owner->set_fid(*directory);
   batch.owner->set_ignores_quotas(true);
@@ -342,13 +344,13 @@ Task<Result<Fid>> Importer::PrepareDirectory(ManifestBatch& batch) {
   co_return directory;
 }
 
-Task<Result<Fid>> Importer::ResolveDirectory(std::string path) {
+Task<Result<Fid>> Importer::ResolveDirectory(std::string path, uint32_t mode) {
   if (path.empty()) co_return kRootFid;
   if (directories_.size() >= kMaxCachedDirectories) directories_.clear();
   const auto [entry, is_new] = directories_.try_emplace(path, std::make_shared<Directory>());
   const std::shared_ptr<Directory> directory = entry->second;
   if (is_new) {
-    directory->fid = co_await CreateDirectory(path);
+    directory->fid = co_await CreateDirectory(path, mode);
     directory->resolved.NotifyAll();
   }
   while (!directory->fid) co_await directory->resolved.Wait();
@@ -357,14 +359,15 @@ Task<Result<Fid>> Importer::ResolveDirectory(std::string path) {
 
 // Every directory is placed by a hash. The client's own policy keeps a deep subtree on one shard, which would then take
 // all the batches in flight.
-Task<Result<Fid>> Importer::CreateDirectory(const std::string& path) {
+Task<Result<Fid>> Importer::CreateDirectory(const std::string& path, uint32_t mode) {
   const size_t name_begin = path.rfind('/') + 1;
   const std::string name = path.substr(name_begin);
-  const Result<Fid> parent = co_await ResolveDirectory(path.substr(0, std::max<size_t>(name_begin, 1) - 1));
+  const Result<Fid> parent =
+      co_await ResolveDirectory(path.substr(0, std::max<size_t>(name_begin, 1) - 1), kImplicitDirectoryMode);
   FIRN_CO_RETURN_IF_ERROR(parent);
   const ShardId shard = kFirstShard + ComputeHash(path) % config_.shard_count;
   const Result<pb::Attributes> created =
-      co_await client_.CreateDirectory(caller_, *parent, name, kImplicitDirectoryMode, shard, /*ignores_quotas=*/true);
+      co_await client_.CreateDirectory(caller_, *parent, name, mode, shard, /*ignores_quotas=*/true);
   if (created.ok()) co_return created->fid();
   if (created.code() != pb::ALREADY_EXISTS) co_return created.status();
   const Result<InodeInfo> existing = co_await client_.LookupForTraversal(caller_, *parent, name);

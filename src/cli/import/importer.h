@@ -57,8 +57,9 @@ class Importer {
   void ReportConflict(const ManifestReader& reader, uint64_t line_number, std::string_view problem);
   Task<Status> RegisterCopies(std::vector<pb::ArchiveObject> objects);
   Task<Result<Fid>> PrepareDirectory(ManifestBatch& batch);
-  Task<Result<Fid>> ResolveDirectory(std::string path);
-  Task<Result<Fid>> CreateDirectory(const std::string& path);
+  // `mode` applies only if the last component is absent.
+  Task<Result<Fid>> ResolveDirectory(std::string path, uint32_t mode);
+  Task<Result<Fid>> CreateDirectory(const std::string& path, uint32_t mode);
 
   Network& network_;
   const ClusterConfig& config_;
