@@ -31,7 +31,7 @@ FAULTS = (
     ("kill_all", "all"),
     ("pause_majority", "meta"),
 )
-RESTARTING_KINDS = ("kill", "kill_all", "wipe", "roll_back", "corrupt")
+RESTARTING_KINDS = ("kill", "kill_all", "wipe", "roll_back", "corrupt", "takeover")
 # Below an election timeout, above it, above a lease, and above a claim.
 DURATIONS = (0.3, 1.5, 4, 8)
 # Longer than a session lasts in silence.
