@@ -32,7 +32,12 @@ Result<MountDirectory> OpenDirectoryOrAncestor(const std::string& path, std::str
 Result<MountDirectory> OpenHighestDirectory(const std::string& path, std::string& subdirectory) {
   std::error_code error;
   std::filesystem::path canonical = std::filesystem::absolute(path, error);
-  if (!error) canonical = std::filesystem::weakly_canonical(canonical, error);
+  if (error) {
+    // A working directory on a dead mount loses its path, and getcwd then fails as for a deleted one.
+    if (Result<MountDirectory> current = OpenMountDirectory("."); current.code() == pb::UNAVAILABLE) return current;
+    return MakeSystemError(error.value());
+  }
+  canonical = std::filesystem::weakly_canonical(canonical, error);
   if (error) return MakeSystemError(error.value());
   Result<MountDirectory> directory = pb::NOT_FOUND;
   for (std::filesystem::path ancestor = canonical;; ancestor = ancestor.parent_path()) {

@@ -289,6 +289,25 @@ def test_dead_mount_means_retry_later(cluster):
     assert cluster.run_firn("rm", "-r", *paths, check=False).returncode == 75
 
 
+def test_undelete_in_a_working_directory_on_a_dead_mount_means_retry_later(cluster):
+    (cluster.mounts[0] / "directory").mkdir()
+    shell = cluster.spawn(
+        *("sh", "-c", 'read -r _; exec "$0" undelete file', cluster.binary_directory / "firn"),
+        cwd=cluster.mounts[0] / "directory",
+        stdin=subprocess.PIPE,
+        stderr=subprocess.PIPE,
+        text=True,
+    )
+    # This unhashes the dentry, as does a revalidation that the mount's death interrupts.
+    (cluster.mounts[0] / "directory").rmdir()
+    cluster.kill(cluster.get_process("mount-0"))
+
+    _, errors = shell.communicate("\n", timeout=30)
+
+    assert shell.returncode == 75
+    assert "firn: file: The process of the mount has ended" in errors
+
+
 def test_deepest_allowed_walk_can_be_killed_and_a_deeper_one_is_refused(cluster):
     max_depth = 8192
     descriptor = os.open(cluster.mounts[0], os.O_RDONLY)
