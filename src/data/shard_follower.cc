@@ -1,5 +1,7 @@
 #include "data/shard_follower.h"
 
+#include <algorithm>
+
 #include "cluster/chunk_placement.h"
 #include "cluster/inventory_methods.h"
 #include "data/data_methods.h"
@@ -90,6 +92,7 @@ Task<> ShardFollower::FollowEvents() {
     TaskScope reconciliation;
     std::optional<TaskScope> quarantine_check;
     uint64_t branch = record.position().branch();
+    bool lacks_removals = false;
     while (true) {
       // The events that this node has missed come first, because they explain most of what the inventory would find.
       if (reconciliation.GetTaskCount() == 0 && request.sequence() >= start.next_event_sequence()) {
@@ -105,8 +108,14 @@ Task<> ShardFollower::FollowEvents() {
       events_applied_.NotifyAll();
       if (response.is_trimmed()) break;
       // Another replica may name what the last leader did not.
-      if (std::exchange(branch, response.position().branch()) != branch)
-        quarantine_check.emplace().Spawn(CheckQuarantinedChunks());
+      const bool has_new_leader = std::exchange(branch, response.position().branch()) != branch;
+      if (has_new_leader) quarantine_check.emplace().Spawn(CheckQuarantinedChunks());
+      // A disputed leader withholds removals. Once the dispute may have ended, a new inventory finds those chunks.
+      if (lacks_removals && (has_new_leader || std::ranges::any_of(response.events(), &pb::ChunkEvent::is_removed))) {
+        lacks_removals = false;
+        reconciliation.CancelAll();
+      }
+      lacks_removals |= response.next_sequence() > request.sequence() + response.events_size();
       request.set_sequence(response.next_sequence());
       if (response.events_size() < kMaxBatchSize) caught_up_time_ = GetNow();
       if (response.events_size() < kFullPageSize) co_await Sleep(kEventPollInterval);

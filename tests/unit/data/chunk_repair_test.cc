@@ -96,6 +96,29 @@ TEST_F(DivergedLeaderTest, InventoryQuarantinesAChunkUntilAnotherLeaderNamesIt) 
   ExpectAllNodesHold({1, 2});
 }
 
+TEST_F(DivergedLeaderTest, WithheldRemovalIsFoundAfterTheDispute) {
+  WriteCommitted(1, 4, 1000);
+  world.RunFor(5s);
+  const auto remove_during_dispute = [this](uint64_t number) {
+    shard.withholds_removals = true;
+    shard.Remove(MakeId(number));
+    world.RunFor(5s);
+    shard.withholds_removals = false;
+  };
+  remove_during_dispute(1);
+  ExpectQuarantinedCount(0);
+  shard.ChangeLeader({});
+  world.RunFor(10s);
+  ExpectQuarantinedCount(1);
+
+  remove_during_dispute(2);
+  shard.Remove(MakeId(3));
+  world.RunFor(10s);
+  ExpectQuarantinedCount(2);
+  world.RunFor(2 * config.purge_delay);
+  ExpectAllNodesHold({4});
+}
+
 TEST_F(DivergedLeaderTest, RepairedCopyIsQuarantined) {
   WriteCommitted(1, 1, 1000);
   world.RunFor(5s);

@@ -51,6 +51,7 @@ class FakeChunkShard {
 
   std::set<ChunkId> unfenceable_chunks;  // Of a running restore.
   std::set<ChunkId> lost_chunks;
+  bool withholds_removals = false;  // As a disputed leader does.
 
  private:
   void AddEvent(const ChunkId& id, bool is_removed) {
@@ -83,7 +84,9 @@ class FakeChunkShard {
     if (request.sequence() == events_.size()) co_await event_added_.Wait(GetNow() + kLongPollDuration);
     pb::ReadChunkEventsResponse response;
     response.set_is_trimmed(request.sequence() < first_sequence_);
-    if (!response.is_trimmed()) response.mutable_events()->Add(events_.begin() + request.sequence(), events_.end());
+    for (size_t index = request.sequence(); !response.is_trimmed() && index < events_.size(); ++index) {
+      if (!withholds_removals || !events_[index].is_removed()) *response.add_events() = events_[index];
+    }
     response.set_next_sequence(events_.size());
     *response.mutable_position() = position_;
     co_return response;
