@@ -232,3 +232,18 @@ Extending the drain by a fixed time was the alternative, but it would fail the c
 An untraceable `open(O_CREAT)` behind 150 synchronous writers exceeded 30 s in one run of the whole suite, and the holders were still failing after 29 s. Its log did not show why. Sixteen repeats took
 27.0 to 28.0 s with their setup, and none failed. The 21 s began at the walk's last reply, and the test's shard runs for 2 ms in 400, so a starved walk is a probable cause. The age now includes the walk, and seven repeats took
 23.8 to 26.7 s; an eighth did not have to wait. **That the walk was the cause is not shown.**
+
+## Waiters on an overloaded machine
+
+The section above was a wrong guess. A path walk has a start time only after two samples, an `OPEN` resets it, and the call's own request did not use it. A log of each change of the contention,
+at load averages of 300 to 850, showed three ways in which a waiter's age was too low.
+
+| Observed | Change |
+| --- | --- |
+| An `open(O_CREAT)` spent about 3.9 s in its lookup, a further wait and its `OPEN`. Only then did its 25 s begin | The age includes the thread's preceding series of requests of 20 ms or more, up to 5 s, and so does the deadline of its own request |
+| The search of all 8,000 threads took up to 1.3 s. Each process had 2 s from the start of the search, and the paths of blocked calls were then read one after another. A miss costs a whole interval | The search waits for as long as reads keep ending, reads the paths concurrently, and has its own pool and task. It runs every 5 s instead of 8, so a waiter is known after 7.3 s instead of 11 |
+| A writer without a CPU sent no request for 200 ms, so its file counted as idle, and no waiter could be older than that | The age of the lock's probe counts too |
+
+The miss itself was not seen in a log: one run failed before the log was added, and none of the 12 with it.
+
+**Cost.** On a slow cluster a waiter can disturb the writers up to 5 s early, if its thread has just made other slow calls. A stalled file causes 60% more searches.

@@ -111,7 +111,7 @@ attributes. So does a removal that uses a cached name or names a mount point. Wa
 
 The mount looks for waiters only once a request on the file, or its probe, has waited for 1 s. It reads the state and the system call of the threads of
 those processes that have looked up the file in the last minute, or have made its last request. It also finds a `link` by the lookup of its new name. Any other process's call on a
-descriptor or a cached name sends no request, so while a file stays stalled the mount reads the state of all threads every 8 s.
+descriptor or a cached name sends no request, so while a file stays stalled the mount reads the state of all threads every 5 s.
 
 | Without such a waiter | Limit |
 | --- | --- |

@@ -19,6 +19,7 @@ namespace firn {
 namespace {
 
 constexpr Duration kReadTimeout = 2s;
+constexpr Duration kJobPollInterval = 20ms;
 
 // Sends no request. All fields are 0 after a failure.
 struct statx ReadCachedStatus(const std::filesystem::path& path) {
@@ -58,30 +59,57 @@ std::optional<uint64_t> FindDescriptor(pid_t thread, const SystemCall& call) {
   return std::nullopt;
 }
 
+std::vector<BlockedCall> ReadBlockedCalls(const std::vector<pid_t>& threads, const std::filesystem::path& mount_point) {
+  std::vector<BlockedCall> calls;
+  for (const pid_t thread : threads) {
+    if (ReadProcFile(thread, "status").find("\nState:\tD") == std::string::npos) continue;
+    const SystemCall call = ParseSystemCall(ReadProcFile(thread, "syscall"));
+    const std::optional<uint64_t> descriptor = FindDescriptor(thread, call);
+    const Fid fid = descriptor ? FindFileOfDescriptor(thread, *descriptor, mount_point) : 0;
+    calls.push_back({thread, call, descriptor.has_value(), fid});
+  }
+  return calls;
+}
+
+// Not the shared pool, whose jobs would wait behind one for each process of the machine.
+WorkerPool& GetSearchPool() {
+  static auto* const pool = new WorkerPool("firn-search", 256);
+  return *pool;
+}
+
+// Waits until all `jobs` have ended, or none has for kReadTimeout. On a busy machine they take longer than that
+// together.
+template <typename T>
+Task<> WaitWhileJobsEnd(std::vector<Future<T>> jobs) {
+  for (TimePoint deadline = GetNow() + kReadTimeout; !jobs.empty() && GetNow() < deadline;) {
+    co_await Sleep(kJobPollInterval);
+    if (std::erase_if(jobs, [](const Future<T>& job) { return job.IsReady(); }) > 0) deadline = GetNow() + kReadTimeout;
+  }
+}
+
 }  // namespace
 
 Task<std::vector<BlockedCall>> ListBlockedCalls(pid_t thread, bool includes_process,
                                                 std::filesystem::path mount_point) {
   const auto read_calls = [=] {
-    std::vector<BlockedCall> calls;
-    for (const pid_t candidate : includes_process ? GetKernel().ListThreads(thread) : std::vector{thread}) {
-      if (ReadProcFile(candidate, "status").find("\nState:\tD") == std::string::npos) continue;
-      const SystemCall call = ParseSystemCall(ReadProcFile(candidate, "syscall"));
-      const std::optional<uint64_t> descriptor = FindDescriptor(candidate, call);
-      const Fid fid = descriptor ? FindFileOfDescriptor(candidate, *descriptor, mount_point) : 0;
-      calls.push_back({candidate, call, descriptor.has_value(), fid});
-    }
-    return calls;
+    return ReadBlockedCalls(includes_process ? GetKernel().ListThreads(thread) : std::vector{thread}, mount_point);
   };
   co_return (co_await RunBlockingUntil(GetNow() + kReadTimeout, read_calls)).value_or(std::vector<BlockedCall>());
 }
 
 Task<std::vector<BlockedCall>> ListAllBlockedCalls(std::filesystem::path mount_point) {
-  std::vector<Task<std::vector<BlockedCall>>> reads;
+  std::vector<Future<std::vector<BlockedCall>>> reads;
   for (const pid_t process : co_await RunBlocking([] { return GetKernel().ListProcesses(); })) {
-    if (process != getpid()) reads.push_back(ListBlockedCalls(process, /*includes_process=*/true, mount_point));
+    if (process == getpid()) continue;
+    reads.push_back(
+        GetSearchPool().Start([=] { return ReadBlockedCalls(GetKernel().ListThreads(process), mount_point); }));
   }
-  co_return co_await JoinBlockedCalls(std::move(reads));
+  co_await WaitWhileJobsEnd(reads);
+  std::vector<BlockedCall> calls;
+  for (const auto& read : reads) {
+    if (read.IsReady()) std::ranges::copy(co_await read.Take(), std::back_inserter(calls));
+  }
+  co_return calls;
 }
 
 Task<std::vector<BlockedCall>> JoinBlockedCalls(std::vector<Task<std::vector<BlockedCall>>> reads) {
@@ -91,16 +119,28 @@ Task<std::vector<BlockedCall>> JoinBlockedCalls(std::vector<Task<std::vector<Blo
   co_return calls;
 }
 
-Task<bool> MayUseName(BlockedCall blocked, std::vector<std::string> names) {
-  if (names.empty() || blocked.uses_descriptor || !blocked.call.MayWaitForInode()) co_return false;
-  // The path is the first argument, or follows a directory's descriptor.
-  const auto has_name = [blocked, names = std::move(names)] {
-    return std::ranges::any_of(std::span(blocked.call.arguments).first(2), [&](uint64_t address) {
-      const std::filesystem::path path = ReadPath(blocked.thread, address);
-      return std::ranges::find(names, path.filename().native()) != names.end();
-    });
-  };
-  co_return (co_await RunBlockingUntil(GetNow() + kMemoryReadTimeout, has_name)).value_or(true);
+Task<std::vector<BlockedCall>> SelectCallsOnNames(std::vector<BlockedCall> calls, std::vector<std::string> names) {
+  std::erase_if(calls, [&](const BlockedCall& blocked) {
+    return names.empty() || blocked.uses_descriptor || !blocked.call.MayWaitForInode();
+  });
+  const auto shared_names = std::make_shared<const std::vector<std::string>>(std::move(names));
+  std::vector<Future<bool>> matches;
+  matches.reserve(calls.size());
+  for (const BlockedCall& blocked : calls) {
+    // The path is the first argument, or follows a directory's descriptor.
+    matches.push_back(GetSearchPool().Start([blocked, shared_names] {
+      return std::ranges::any_of(std::span(blocked.call.arguments).first(2), [&](uint64_t address) {
+        const std::filesystem::path path = ReadPath(blocked.thread, address);
+        return std::ranges::find(*shared_names, path.filename().native()) != shared_names->end();
+      });
+    }));
+  }
+  co_await WaitWhileJobsEnd(matches);
+  std::vector<BlockedCall> selected_calls;
+  for (size_t index = 0; index < calls.size(); ++index) {
+    if (!matches[index].IsReady() || co_await matches[index].Take()) selected_calls.push_back(calls[index]);
+  }
+  co_return selected_calls;
 }
 
 Task<pid_t> FindProcess(pid_t thread) {

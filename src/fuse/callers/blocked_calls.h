@@ -25,8 +25,8 @@ Task<std::vector<BlockedCall>> ListAllBlockedCalls(std::filesystem::path mount_p
 // Runs `reads` concurrently.
 Task<std::vector<BlockedCall>> JoinBlockedCalls(std::vector<Task<std::vector<BlockedCall>>> reads);
 
-// Whether `blocked` is a call on a path whose last component is in `names`. Also true if reading that path blocks.
-Task<bool> MayUseName(BlockedCall blocked, std::vector<std::string> names);
+// Those of `calls` that have a path whose last component is in `names`, or whose path cannot be read without blocking.
+Task<std::vector<BlockedCall>> SelectCallsOnNames(std::vector<BlockedCall> calls, std::vector<std::string> names);
 
 // The process of `thread`, or 0.
 Task<pid_t> FindProcess(pid_t thread);

@@ -164,6 +164,11 @@ class CallRecord : public std::enable_shared_from_this<CallRecord> {
   int running_request_count = 0;
   TimePoint reply_time;  // Of the latest reply.
   PathWalkTimer path_walk;
+  // The latest series of slow requests that can precede the wait for a file's lock. It may include earlier calls.
+  struct SlowRequests {
+    TimePoint start_time = kNoDeadline;
+    TimePoint end_time;
+  } slow_requests;
   // The latest GETATTR of a cached read, which a page fill of the same call may follow.
   struct SizeRequest {
     uint64_t request_count = 0;

@@ -9,7 +9,7 @@ namespace {
 constexpr Duration kCheckInterval = 100ms;
 constexpr Duration kProcessSearchInterval = 2s;
 // A call on an inherited descriptor or a cached name sends no request, so only a search of all threads finds it.
-constexpr Duration kFullSearchInterval = 8s;
+constexpr Duration kFullSearchInterval = 5s;
 // Covers the detection of a stall, and the search that follows it.
 constexpr Duration kMaxLinkSearchDelay = 10s;
 // A lock without a request for this long has no queue.
@@ -20,6 +20,8 @@ constexpr Duration kStallRetention = 3s;
 // A waiter for pages runs between two of them.
 constexpr int kMaxMissCount = 4;
 constexpr Duration kMinClusterWait = 20ms;
+// Bounds the part of a waiter's age that may belong to its thread's earlier calls.
+constexpr Duration kMaxSlowRequestsDuration = 5s;
 
 // Not all programs repeat a short write, so the holders are disturbed as late as the waiter's own request allows.
 constexpr Duration kUrgentWait = 13s;
@@ -122,7 +124,7 @@ TimePoint InodeLockMonitor::EndWait(Fid fid, pid_t thread) {
   if (!waiter) return kNoDeadline;
   if (file->second.waiters.empty()) file->second.directory_wait_start = kNoDeadline;
   UpdateContention(fid, file->second);
-  return waiter.mapped().start_time;
+  return waiter.mapped().GetCallStartTime();
 }
 
 Task<> InodeLockMonitor::CheckFiles() {
@@ -147,15 +149,14 @@ Task<> InodeLockMonitor::CheckFiles() {
       const File& file = entry.second;
       return file.IsIdle() && GetNow() >= file.stall_end && file.contention == LockContention::kNone;
     });
-    if (has_stalled_file && search_.GetTaskCount() == 0) search_.Spawn(SearchForWaiters());
+    if (has_stalled_file && search_.GetTaskCount() == 0) search_.Spawn(SearchAmongCallers());
   }
 }
 
 void InodeLockMonitor::UpdateContention(Fid fid, File& file) {
   using enum LockContention;
   TimePoint wait_start = file.directory_wait_start;
-  for (const auto& [thread, waiter] : file.waiters)
-    wait_start = std::min(wait_start, waiter.start_time - waiter.walk_duration);
+  for (const auto& [thread, waiter] : file.waiters) wait_start = std::min(wait_start, waiter.GetCallStartTime());
   const Duration wait = GetNow() - std::min(GetNow(), wait_start);
   const bool blocks_directory = file.directory_wait_start <= GetNow() - kUrgentWait;
   const bool has_progress = GetNow() - file.progress_time < (blocks_directory ? kMaxProgressInterval : kRequestTimeout);
@@ -171,19 +172,23 @@ void InodeLockMonitor::UpdateContention(Fid fid, File& file) {
   if (std::exchange(file.contention, contention) != contention) file.contention_changed.NotifyAll();
 }
 
-Task<> InodeLockMonitor::SearchForWaiters() {
-  TimePoint search_time = GetNow();
-  std::vector<BlockedCall> calls = co_await ListCandidates();
+Task<> InodeLockMonitor::SearchAmongCallers() {
+  const TimePoint search_time = GetNow();
+  const std::vector<BlockedCall> calls = co_await ListCandidates();
   TimePoint stall_start = kNoDeadline;
   for (auto& [fid, file] : files_) {
     if (GetNow() >= file.stall_end) continue;
     UpdateWaiters(fid, file, calls, search_time, search_time - kProcessSearchInterval);
     stall_start = std::min(stall_start, file.stall_start);
   }
-  if (GetNow() - kFullSearchInterval < std::max(stall_start, full_search_time_)) co_return;
-  search_time = GetNow();
+  if (full_search_.GetTaskCount() == 0 && GetNow() - kFullSearchInterval >= std::max(stall_start, full_search_time_))
+    full_search_.Spawn(SearchAmongAllProcesses());
+}
+
+Task<> InodeLockMonitor::SearchAmongAllProcesses() {
+  const TimePoint search_time = GetNow();
   const TimePoint previous_time = std::exchange(full_search_time_, search_time);
-  calls = co_await ListCandidatesOfAllProcesses();
+  const std::vector<BlockedCall> calls = co_await ListCandidatesOfAllProcesses();
   for (auto& [fid, file] : files_) {
     if (GetNow() >= file.stall_end) continue;
     UpdateWaiters(fid, file, calls, search_time, std::max(previous_time, file.stall_start - 2 * kStallDuration));
@@ -236,10 +241,11 @@ Task<std::vector<BlockedCall>> InodeLockMonitor::ListCandidatesOfAllProcesses() 
     if (key != nullptr && GetNow() < file.stall_end) cached_names.push_back(key->second);
   }
   std::vector<BlockedCall> calls;
-  for (const BlockedCall& blocked : co_await ListAllBlockedCalls(mount_point_)) {
-    if (blocked.fid != 0 || calls_.FindRecord(blocked.thread) != nullptr || co_await MayUseName(blocked, cached_names))
-      calls.push_back(blocked);
-  }
+  std::vector<BlockedCall> other_calls;
+  for (const BlockedCall& blocked : co_await ListAllBlockedCalls(mount_point_))
+    (blocked.fid != 0 || calls_.FindRecord(blocked.thread) != nullptr ? calls : other_calls).push_back(blocked);
+  std::ranges::copy(co_await SelectCallsOnNames(std::move(other_calls), std::move(cached_names)),
+                    std::back_inserter(calls));
   co_return calls;
 }
 
@@ -247,6 +253,8 @@ void InodeLockMonitor::UpdateWaiters(Fid fid, File& file, std::span<const Blocke
                                      TimePoint min_start_time) {
   for (auto& [thread, waiter] : file.waiters) ++waiter.miss_count;
   file.directory_wait_start = kNoDeadline;
+  // A holder without a CPU sends no request, but keeps the probe waiting.
+  const TimePoint busy_start_time = std::min(file.busy_start_time, GetNow() - queues_.GetProbeAge(fid));
   // A call that has used a cached name has sent no lookup.
   const EntryKey* const cached_name = kernel_cache_.FindGrantedName(fid);
   if (cached_name != nullptr && nodes_.IsKnown(cached_name->first))
@@ -269,13 +277,15 @@ void InodeLockMonitor::UpdateWaiters(Fid fid, File& file, std::span<const Blocke
 
     // The wait began after the thread's last reply, while the file was busy, and since the previous search.
     TimePoint start_time =
-        std::max({record != nullptr ? record->reply_time : TimePoint(), file.busy_start_time, min_start_time});
+        std::max({record != nullptr ? record->reply_time : TimePoint(), busy_start_time, min_start_time});
     Waiter& waiter = file.waiters[blocked.thread];
     if (waiter.call == call && (record == nullptr || record->reply_time <= waiter.start_time))
       start_time = waiter.start_time;
     waiter = {call, start_time};
-    if (has_lookup && is_path_call && start_time == record->reply_time)
-      waiter.walk_duration = start_time - std::min(start_time, record->path_walk.GetStartTime());
+    if (has_lookup && is_path_call && record->may_wait_for_inode && start_time == record->reply_time) {
+      const TimePoint slow_start = std::max(record->slow_requests.start_time, start_time - kMaxSlowRequestsDuration);
+      waiter.request_duration = start_time - std::min({start_time, slow_start, record->path_walk.GetStartTime()});
+    }
     if (!has_lookup || !(call.LocksParent() || call.IsUnknown())) continue;
     for (const CallRecord::LookupResult* lookup : std::span(lookups).first(has_two_names ? 2 : 1)) {
       const Node parent = lookup->key.first;

@@ -18,7 +18,7 @@ namespace firn {
 // writes, fsync, page fills and writebacks, which may take any time while no other call waits.
 //
 // A file is stalled while one of its requests, or the probe of its lock, has waited for a second. Only then does the
-// monitor look for waiters among the file's own callers, and after 8 s among all threads. The LockContention of the
+// monitor look for waiters among the file's own callers, and after 5 s among all threads. The LockContention of the
 // holders rises with the longest wait. See journal/bugs/calls-behind-file-locks.md.
 class InodeLockMonitor {
  public:
@@ -68,15 +68,17 @@ class InodeLockMonitor {
   // Measures whether the wait for it is long, during a lookup that holds the lock of `parent`.
   Task<bool> HasLongQueue(Fid fid, Fid parent, bool is_rename);
 
-  // A request of `thread` has the lock of `fid`. Returns when its wait began, or kNoDeadline if it was no waiter.
+  // A request of `thread` has the lock of `fid`. Returns when its call began, or kNoDeadline if it was no waiter.
   TimePoint EndWait(Fid fid, pid_t thread);
 
  private:
   struct Waiter {
     SystemCall call;
     TimePoint start_time;
-    Duration walk_duration{};  // Of the path walk that has ended at start_time.
-    int miss_count = 0;        // The consecutive searches that have not found it blocked.
+    Duration request_duration{};  // Of the call's own requests before start_time.
+    int miss_count = 0;           // The consecutive searches that have not found it blocked.
+
+    TimePoint GetCallStartTime() const { return start_time - request_duration; }
   };
   struct File {
     absl::InlinedVector<TimePoint, 2> request_start_times;
@@ -100,8 +102,9 @@ class InodeLockMonitor {
 
   Task<> CheckFiles();
   void UpdateContention(Fid fid, File& file);
-  // Finds the waiters of all stalled files.
-  Task<> SearchForWaiters();
+  // These find the waiters of all stalled files.
+  Task<> SearchAmongCallers();
+  Task<> SearchAmongAllProcesses();
   // The blocked calls of the threads that have looked up a stalled file, and of the processes that use one.
   Task<std::vector<BlockedCall>> ListCandidates();
   // The blocked calls of any process, but for those that can only be on another file system.
@@ -124,6 +127,7 @@ class InodeLockMonitor {
   TimePoint full_search_time_;
   std::map<Fid, File> files_;
   TaskScope search_;
+  TaskScope full_search_;
   TaskScope checker_;
 };
 
