@@ -109,3 +109,18 @@ Races between the threads of one process are left to ThreadSanitizer and to the 
 ## Expected failures
 
 Two became strict after 20 of 20 runs had failed as expected: `syncfs`, and the replaced file behind `O_PATH`, which now waits until the file has been freed.
+
+## What reaches another test
+
+A whole run shows a load average of 200, which was taken for an overload of its own making. But that figure counts each thread that waits for a kernel lock, and several tests queue 150 to 800. Three samples
+during a run beside other work had 364 to 561 such threads, and 96 to 152 runnable ones. That run's 2,473 tests used 10,100 CPU seconds in 1,270 s, or 8 of 32 cores. The median test used 2.7 s, about half of it
+for the start of its cluster. The 30 largest had 19% of the total, and the first six are load tests. So no polling is worth removing. These did cross between tests:
+
+| Path | Change |
+| --- | --- |
+| A throttled server runs for 0.5 to 20 ms of wall time in each cycle, which it can spend waiting for a core. Beside 24 busy loops on 4 cores, none of 200 `mkdir` calls succeeded, in 6 of 6 runs | Its session has nice -20 meanwhile. Beside the same loops, 31 to 63 succeeded in each of 6 runs. The cycles are unchanged |
+| All tests that starve a caller put their busy loops on the last core | Each worker has its own |
+| `timeout` left its busy loop running for good, probably after a SIGTERM just after its `fork` | The loop ends by itself, and has no wrapper |
+| With a `pid_max` of 32,768, a run can reuse a pid within one test. The end of a pause, a throttle or timed calls signalled a pid whose process the test might have killed | They use a pidfd. No failure is known to have had this cause |
+
+A PID namespace for each worker would also shorten the mounts' searches of all threads. It was not built: the worker itself must be inside it, and it would change the setting of every test.

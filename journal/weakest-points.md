@@ -14,7 +14,6 @@ All are from reading, unless the row says otherwise.
 | The change log orders two shards' records by their clocks, and has no record of a cross-shard change that was planned before `register` enabled it. It has not run on a full metadata disk | `change-log.md` |
 | A takeover restarts a waiting read's `restore_timeout`, and an `hsm cancel` during the pause can miss that read. Observed: a pause of 2.1 s with a million directories, on a loaded machine | `takeover.md` |
 | `chmod` of one split directory to 160 different modes at once queues for up to 6.6 s (observed). Nothing checks the hashes of the archive digests against the records | `inventories.md` |
-| Observed once each at a load average of several hundred: a `chmod` of a cached name, and another process's `fchmod`, behind one large write took over 30 s. Ten repeats took 18 to 23 s | `inode_lock_monitor.cc` |
 | A diverged replica that leads for all of `purge_delay` still has a chunk destroyed. Removing millions of empty directories can fill the metadata disks' reserve | |
 | `firn upgrade finalize` does not see a mount that is cut off until its sessions expire. Open files count toward no pin limit. A metadata outage of over 10 s restarts running transfers | |
 | `RENAME_NOREPLACE` can give `EEXIST` for a target that another mount created after it had removed the source, if the caller gets no CPU for over 1 s between its two lookups | `lookup_guard.cc` |
@@ -30,7 +29,7 @@ All are from reading, unless the row says otherwise.
 | Observed in an hour's audit of 3a323a2, and not analysed: `fstat` of a directory showed its own mount's `chmod` instead of another mount's concurrent one. A write to a file that still had its name gave `ESTALE`. So did an `open` of a name that was being replaced; `bugs/retry-not-recognized.md` has two probable causes, both fixed. Five releases gave `EAGAIN` at one moment, perhaps by `bugs/dead-session-across-failovers.md`. The first three did not recur in 557,735 calls under 30 faults. The memory of two metadata nodes, the archive nodes' threads and the number of directories grew beyond the audit's limits | `audit.md` |
 | Observed at full size, in one run each at a load average of 100: `rm -rf` of 200,000 files exceeded its test's 1,500 s; a failover under 3,000 clients failed 1,517 calls; `test_unlinked_files_leave_no_leases_and_no_memory` reached too few leases | |
 | An untraceable caller's `RWF_APPEND` is missed if a `stat` corrects the kernel's size just after the write has begun | |
-| Tests that failed on an overloaded machine, without a known cause: `test_calls_on_names_end_behind_each_holder_in_an_outage` and `test_writes_that_let_a_waiter_pass_are_stored_once`, in which queued appends got `ETIMEDOUT`. The `mkdir` case of `test_permission_checks_under_a_lock_count_toward_its_queue` failed twice, and then passed 25 runs at load averages of 50 to 200; `bugs/starved-holder-hides-queue.md` has a likely cause | |
+| `test_calls_on_names_end_behind_each_holder_in_an_outage` has failed at load averages of several hundred, without a known cause. The last failure was followed by 28 passes under such load | |
 | A `chmod` behind five or more `fsync` calls that wait for another mount's buffer gives `EAGAIN`. A writer that is paused for 1.4 s beside such a call gets `ETIMEDOUT` at its close (observed) | |
 | A shard accepts the id of a removed chunk; only the client prevents such a commit. A file that is relinked constantly may never finish its project review | |
 | The `open` after a create can still fail for a squashed root. A cross-shard `unlink` returns before its quota is freed | |

@@ -17,4 +17,4 @@
 **Tests.** `test_lock_owners.py`.
 
 **A `flock` after `munmap` gave `EAGAIN`** once, in a run of the whole suite; 48 repeats at a load average of 760 did not. After the holder's last read, the mount gave the kernel 100 ms for the `RELEASE`, which includes
-the reply to that read. It now gives 1 s if the reads have taken over 50 ms. The cause is from reading, and no test fails without the change.
+the reply to that read. It now gives 1 s if the reads have taken over 50 ms. That cause is from reading. `LockTest.RequestWaitsForALateCloseAfterASlowRead` fails without the change.

@@ -29,3 +29,9 @@ A worker now has 16 checks in flight, and each 4,096 nodes of a round add a work
 The run with 320,000 was not repeated.
 
 My first fix started a worker for each 64 nodes. Their threads' allocator caches then failed the test of the heap.
+
+## The test of the heap was marginal
+
+It allowed 600 kB for 1,500 directories. With a working collector, which leaves 1 to 26 of them, the heap grew by up to 480 kB, because hash tables double and hints stay for 10 s. The allocator's thread
+caches moved it by as much again, and those of idle workers are freed after 10 s, which is the test's timeout. The test now turns those caches off, and measures 2,500 directories at the same 400 bytes
+each. It passed 20 of 20 runs, and failed 4 of 4 without the collection of revoked names.

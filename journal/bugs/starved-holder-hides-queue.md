@@ -15,4 +15,4 @@ the slowest call fell from 81 s to 11.5 s.
 **Test.** `LockQueueMonitorTest.HoldersThatWaitForACpuDoNotHideAQueue`.
 
 The system test has a second weakness on such a machine. It runs the servers for 0.5 ms of every 150 ms, whether or not they get a CPU, and requires one success. Five of the
-18 runs had none. At a load average of 400, each of eight runs had 7 to 35.
+18 runs had none. At a load average of 400, each of eight runs had 7 to 35. The servers now have a priority meanwhile; see `../test-run.md`.

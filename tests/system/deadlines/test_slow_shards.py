@@ -14,6 +14,7 @@ import pytest
 
 from support.errors import get_errno
 from support.marks import expect_failure, requires_root
+from support.processes import prioritize_session
 from support.waiting import call_within, map_in_parallel, start_call
 
 CALL_TIMEOUT = 30
@@ -111,12 +112,12 @@ def throttle_metadata_servers(cluster, stop_duration, run_duration):
                     os.kill(pid, signal_number)
                 time.sleep(duration)
 
-    cycles = start_call(run_cycles)
-    try:
+    with contextlib.ExitStack() as stack:
+        for pid in pids:
+            stack.enter_context(prioritize_session(pid))
+        stack.callback(start_call(run_cycles).result)
+        stack.callback(is_done.set)
         yield
-    finally:
-        is_done.set()
-        cycles.result()
 
 
 def test_concurrent_lookups_on_slow_servers_cause_no_failure(cluster):

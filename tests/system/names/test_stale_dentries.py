@@ -27,7 +27,9 @@ AT_FDCWD = -100
 KERNEL_TIMEOUT = 1
 LEASE_DURATION = 3
 BUSY_PROCESS_COUNT = 10
-DIRECTORY_COUNT = 1500
+# Together fewer than the 4,096 inodes at which the mount checks all of them.
+WARM_UP_DIRECTORY_COUNT = 1500
+DIRECTORY_COUNT = 2500
 MAX_BYTES_PER_DIRECTORY = 400
 SWEPT_INODE_COUNT = 4200
 PIPES = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
@@ -44,11 +46,11 @@ ctypes.CDLL(None).getdents64(directory, (ctypes.c_char * len(mapping)).from_buff
 @contextlib.contextmanager
 def starve_process(pid):
     core = get_starvation_core()
-    command = ["taskset", "-c", str(core), "timeout", "15", "sh", "-c", "while :; do :; done"]
+    command = ["taskset", "-c", str(core), "bash", "-c", "while ((SECONDS < 15)); do :; done"]
     with contextlib.ExitStack() as stack:
         stack.callback(os.sched_setscheduler, pid, os.SCHED_OTHER, os.sched_param(0))
         for _ in range(BUSY_PROCESS_COUNT):
-            stack.callback(stack.enter_context(subprocess.Popen(command)).terminate)
+            stack.callback(stack.enter_context(subprocess.Popen(command)).kill)
         time.sleep(0.1)
         os.sched_setaffinity(pid, {core})
         os.sched_setscheduler(pid, os.SCHED_IDLE, os.sched_param(0))
@@ -121,7 +123,8 @@ def rename_beside_starved_caller(cluster, delay):
 def test_mount_forgets_directories_that_another_mount_has_removed(cluster):
     mount, address = cluster.get_process("mount-1"), find_free_address()
     cluster.kill(mount)
-    cluster.start(mount, env=os.environ | {"FIRN_METRICS_ADDRESS": address})
+    # The allocator's thread caches would count as heap until their threads exit.
+    cluster.start(mount, env=os.environ | {"FIRN_METRICS_ADDRESS": address, "MALLOC_CONF": "tcache:false"})
 
     def cycle_directory(index):
         first, second = (mount_point / str(index % 16) / f"{index:0200}" for mount_point in cluster.mounts)
@@ -132,9 +135,9 @@ def test_mount_forgets_directories_that_another_mount_has_removed(cluster):
     def get_heap_size():
         return scrape_metrics(address)["firn_heap_bytes"]
 
-    map_in_parallel(cycle_directory, range(DIRECTORY_COUNT), 16)
+    map_in_parallel(cycle_directory, range(WARM_UP_DIRECTORY_COUNT), 16)
     limit = get_heap_size() + DIRECTORY_COUNT * MAX_BYTES_PER_DIRECTORY
-    map_in_parallel(cycle_directory, range(DIRECTORY_COUNT, 2 * DIRECTORY_COUNT), 16)
+    map_in_parallel(cycle_directory, range(WARM_UP_DIRECTORY_COUNT, WARM_UP_DIRECTORY_COUNT + DIRECTORY_COUNT), 16)
     wait_until(lambda: get_heap_size() < limit, f"a heap below {limit} bytes", timeout=10)
 
 

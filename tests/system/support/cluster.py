@@ -11,7 +11,7 @@ import subprocess
 from pathlib import Path
 
 from support.files import write_file
-from support.processes import get_cpu_seconds, has_exited, is_stopped, send_signal
+from support.processes import get_cpu_seconds, has_exited, is_stopped, open_process, send_signal
 from support.waiting import start_call, wait_until
 
 # The garbage collector's deadline in the documentation.
@@ -148,14 +148,16 @@ class Cluster:
     @contextlib.contextmanager
     def pause(self, *processes):
         """Stops `processes` with SIGSTOP for the duration of a with block."""
-        try:
-            for process in processes:
-                os.kill(process.pid, signal.SIGSTOP)
-            wait_until(lambda: all(is_stopped(process.pid) for process in processes), "SIGSTOP", interval=0.01)
-            yield
-        finally:
-            for process in processes:
-                send_signal(process.pid, signal.SIGCONT)
+        with contextlib.ExitStack() as stack:
+            senders = [stack.enter_context(open_process(process.pid)) for process in processes]
+            try:
+                for process in processes:
+                    os.kill(process.pid, signal.SIGSTOP)
+                wait_until(lambda: all(is_stopped(process.pid) for process in processes), "SIGSTOP", interval=0.01)
+                yield
+            finally:
+                for send_to_process in senders:
+                    send_to_process(signal.SIGCONT)
 
     def pause_archive(self):
         return self.pause(*self.list_processes("archive"))

@@ -12,6 +12,7 @@ from pathlib import Path
 # Among the fields of `stat` that follow the command name.
 CPU_TICK_INDEXES = (11, 12)
 THREAD_COUNT_INDEX = 17
+MIN_NICE_VALUE = -20
 # Of a starved process, in seconds. The longest stall stays below the shortest silence that counts as a failure.
 MEAN_RUN_DURATION = 0.1
 STALL_DURATIONS = (0.001, 0.003, 0.01, 0.03, 0.1, 0.3)
@@ -63,6 +64,43 @@ def send_signal(pid, signal_number):
         os.kill(pid, signal_number)
 
 
+@contextlib.contextmanager
+def open_process(pid):
+    """Yields send_signal for a process that may exit meanwhile. A whole run can reuse a pid within one test."""
+
+    def send_to_process(signal_number):
+        with contextlib.suppress(ProcessLookupError):
+            signal.pidfd_send_signal(descriptor, signal_number)
+
+    try:
+        descriptor = os.pidfd_open(pid)
+    except ProcessLookupError:
+        descriptor = None
+    if descriptor is None:
+        yield lambda _signal_number: None
+        return
+    try:
+        yield send_to_process
+    finally:
+        os.close(descriptor)
+
+
+@contextlib.contextmanager
+def prioritize_session(pid):
+    """Lets the session of `pid` preempt other tests, to run as on an idle machine. Does nothing without root."""
+
+    def set_nice_value(value):
+        with contextlib.suppress(OSError):
+            file.write(b"%d" % value)
+
+    with contextlib.ExitStack() as stack:
+        with contextlib.suppress(OSError):
+            file = stack.enter_context(open(f"/proc/{pid}/autogroup", "wb", buffering=0))
+            set_nice_value(MIN_NICE_VALUE)
+            stack.callback(set_nice_value, 0)
+        yield
+
+
 def get_cpu_seconds(pid):
     with contextlib.suppress(FileNotFoundError, ProcessLookupError):
         fields = read_stat_fields(f"/proc/{pid}")
@@ -92,21 +130,25 @@ def stall_process(pid, cycles):
         for stop_seconds, run_seconds in cycles:
             if is_done.wait(run_seconds):
                 return
-            send_signal(pid, signal.SIGSTOP)
+            send_to_process(signal.SIGSTOP)
             time.sleep(stop_seconds)
-            send_signal(pid, signal.SIGCONT)
+            send_to_process(signal.SIGCONT)
 
-    thread = threading.Thread(target=run_cycles, daemon=True)
-    thread.start()
-    try:
-        yield
-    finally:
-        is_done.set()
-        thread.join()
+    with open_process(pid) as send_to_process:
+        thread = threading.Thread(target=run_cycles, daemon=True)
+        thread.start()
+        try:
+            yield
+        finally:
+            is_done.set()
+            thread.join()
 
 
+@contextlib.contextmanager
 def throttle_process(pid, stop_seconds, run_seconds):
-    return stall_process(pid, itertools.repeat((stop_seconds, run_seconds)))
+    """Without a priority, `pid` could spend all of `run_seconds` waiting for a core."""
+    with prioritize_session(pid), stall_process(pid, itertools.repeat((stop_seconds, run_seconds))):
+        yield
 
 
 @contextlib.contextmanager

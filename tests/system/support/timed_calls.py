@@ -8,7 +8,7 @@ import signal
 import time
 
 from support.errors import get_errno
-from support.processes import send_signal
+from support.processes import open_process
 from support.waiting import start_blocking_call, start_call
 
 CALL_TIMEOUT = 30
@@ -54,12 +54,15 @@ def time_calls(cluster):
     """Yields TimedCalls. Afterwards kills the mounts, which ends the calls that are still blocked."""
     mounts = cluster.list_processes("mount")
     calls = TimedCalls()
+    stack = contextlib.ExitStack()
+    senders = {mount.name: stack.enter_context(open_process(mount.pid)) for mount in mounts}
     try:
         yield calls
     finally:
-        for mount in mounts:
-            cluster.expected_down.add(mount.name)
-            send_signal(mount.pid, signal.SIGKILL)
+        with stack:
+            for name, send_to_mount in senders.items():
+                cluster.expected_down.add(name)
+                send_to_mount(signal.SIGKILL)
         # A mount cannot exit while one of its threads waits for a page. A child process would block in its own close.
         for mount_point in cluster.mounts:
             ctypes.CDLL(None).umount2(bytes(mount_point), MNT_FORCE)

@@ -1,5 +1,6 @@
 #include <absl/strings/numbers.h>
 
+#include "data/data_methods.h"
 #include "unit/client/client_fixture.h"
 
 namespace firn {
@@ -103,6 +104,35 @@ TEST_F(LockTest, WritesUnderLostLockAreDiscarded) {
   EXPECT_EQ(Run(first_, first_->Read(stale, 0, 1)).code(), pb::LOCK_LOST);
   EXPECT_OK(Run(first_, first_->Close(stale)));
   EXPECT_EQ(ReadFile(first_, fid), "current");
+}
+
+Task<> RecordFlush(Client& client, FileHandle handle) {
+  client.RecordFlush(handle);
+  co_return;
+}
+
+Task<> ReadAndClose(Client& client, FileHandle handle, Duration close_delay) {
+  EXPECT_OK(co_await client.Read(handle, 0, kMiB, RestoreMode::kFail));
+  co_await Sleep(close_delay);
+  EXPECT_OK(co_await client.Close(handle));
+}
+
+// The kernel reports munmap(2) only after the reply to the mapping's last read, which a starved mount writes late.
+TEST_F(LockTest, RequestWaitsForALateCloseAfterASlowRead) {
+  const Fid fid = CreateFile(second_, "file", MakeContent(kMiB));
+  const FileHandle holder = Open(first_, fid, kReadAccess);
+  const FileHandle contender = Open(first_, fid);
+  EXPECT_OK(Run(first_, first_->SetLock(holder, MakeLock(1, pb::LOCK_SHARED))));
+  Run(first_, RecordFlush(*first_.client, holder));
+  world_.RunFor(1s);
+
+  const TimePoint outage_end = world_.GetNow() + 200ms;
+  filter_ = [&](const sim::Message& message) {
+    return world_.GetNow() >= outage_end || message.method != methods::kReadChunk.id;
+  };
+  first_.process->Spawn(ReadAndClose(*first_.client, holder, 500ms));
+  world_.RunFor(10ms);
+  EXPECT_TRUE(Run(first_, first_->SetLock(contender, MakeLock(2, pb::LOCK_EXCLUSIVE)))->is_granted);
 }
 
 TEST_F(LockTest, UnlockByNonHolderSendsNoRequest) {
