@@ -143,7 +143,7 @@ TimePoint ReplicaWriter::GetSubstitutionTime(const PendingWrite& write) const {
       has_full_disk = true;
     } else if (replica.state == PendingWrite::State::kStored || channel == channels_.end()) {
       continue;
-    } else if (!replica.error.ok() || channel->second.timeout_count > 0) {
+    } else if (!replica.error.ok() || channel->second.timeout_count > 0 || channel->second.is_unreachable) {
       failure_times.push_back(write.start_time);
     } else if (write.first_latency) {
       failure_times.push_back(channel->second.last_progress + std::max(kStallDuration, 2 * *write.first_latency));
@@ -234,6 +234,7 @@ Task<> ReplicaWriter::SendBatch(NodeId node, Channel& channel) {
   channel.sent_bytes -= size;
   --channel.request_count;
   channel.timeout_count = result.code() == pb::TIMED_OUT ? channel.timeout_count + 1 : 0;
+  channel.is_unreachable = result.code() == pb::UNREACHABLE;
   if (channel.timeout_count == 0) channel.last_progress = GetNow();
   if (!result.ok() && result.code() != pb::STALE) suspects_.Add(node);
   channel.changed.NotifyAll();

@@ -39,6 +39,8 @@ class ReplicaWriter {
     size_t request_count = 0;
     TimePoint last_progress;  // The last response, or the request that ended an idle period.
     int timeout_count = 0;    // Consecutive.
+    // The latest request has found no connection.
+    bool is_unreachable = false;
     Notifier changed;
   };
 

@@ -25,6 +25,13 @@ void ExpectProperPlacement(DataCluster& cluster, uint64_t chunk_count) {
   }
 }
 
+Task<Duration> MeasureWrite(DataCluster& cluster, uint64_t number, Duration start_delay) {
+  co_await Sleep(start_delay);
+  const TimePoint start_time = GetNow();
+  EXPECT_TRUE((co_await cluster.StartWrite(number, kSize)).ok());
+  co_return GetNow() - start_time;
+}
+
 TEST(SubstituteTest, TwoNodesThatAreDownDelayOnlyTheFirstWrites) {
   for (uint32_t seed = 0; seed < 12; ++seed) {
     SCOPED_TRACE(seed);
@@ -45,6 +52,23 @@ TEST(SubstituteTest, TwoNodesThatAreDownDelayOnlyTheFirstWrites) {
     ExpectProperPlacement(cluster, kChunkCount);
     EXPECT_TRUE(cluster.shard.lost_chunks.empty());
   }
+}
+
+// The transport closes a silent connection. Each later request then fails when its own wait for a new one ends.
+TEST(SubstituteTest, FailedConnectionsDoNotPostponeTheSubstitutes) {
+  DataCluster cluster(1, DataCluster::MakeConfig(5));
+  for (sim::Process* node : {cluster.nodes[0], cluster.nodes[1]}) {
+    node->Own(std::make_unique<RpcServer>(node->GetNetwork()))
+        .Register(methods::kWriteChunks, [](const CallContext&, auto&) -> Task<Result<pb::Empty>> {
+          co_await Sleep(2500ms);
+          co_return pb::UNREACHABLE;
+        });
+  }
+  std::vector<Task<Duration>> writes;
+  for (uint64_t number = 1; number <= kChunkCount; ++number)
+    writes.push_back(MeasureWrite(cluster, number, static_cast<int64_t>(number) * 600ms));
+  const std::vector<Duration> durations = cluster.world.Run(WhenAll(std::move(writes)));
+  EXPECT_LT(ToMilliseconds(std::ranges::max(durations)), 1500);
 }
 
 TEST(SubstituteTest, OneNodeThatIsDownNeedsNoSubstitute) {
