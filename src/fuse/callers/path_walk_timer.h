@@ -30,6 +30,9 @@ class PathWalkTimer {
   TimePoint GetStartTime() const { return is_confirmed_ ? start_time_ : kNoDeadline; }
   bool IsRename() const { return sample_ && sample_->first.IsRename(); }
 
+  // Omits request_counts_, whose hashes depend on the process.
+  void Transfer(auto& archive) { archive(sample_time_, start_time_, is_confirmed_, sample_); }
+
  private:
   TimePoint sample_time_ = GetNow();
   TimePoint start_time_;

@@ -71,6 +71,8 @@ class InodeLockMonitor {
   // A request of `thread` has the lock of `fid`. Returns when its call began, or kNoDeadline if it was no waiter.
   TimePoint EndWait(Fid fid, pid_t thread);
 
+  void Transfer(StateArchive& archive);
+
  private:
   struct Waiter {
     SystemCall call;

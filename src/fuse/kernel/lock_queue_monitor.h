@@ -14,6 +14,8 @@
 
 namespace firn {
 
+class StateArchive;
+
 // How a request holds the kernel locks of its system call.
 enum class LockMode {
   kShared,     // Or not at all. The kernel admits all shared waiters at once, so they form no queue.
@@ -81,6 +83,8 @@ class LockQueueMonitor {
   // on a kernel lock waits for a shard's backlog once, and not once for each call. All requests do, because the
   // lookups of a rename hold the rename lock but look like any others.
   Duration GetBacklogAge() const { return GetNow() < backlog_end_ ? backlog_age_ : Duration::zero(); }
+
+  void Transfer(StateArchive& archive);
 
  private:
   struct Queue {

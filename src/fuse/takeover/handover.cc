@@ -128,6 +128,7 @@ void Handover::Transfer(StateArchive& archive) {
   archive(client_, handlers.nodes, kernel_cache_, page_cache_.files, page_cache_.replies, dispatcher_.calls);
   archive(handlers.refresher, handlers.collector, handlers.follower, handlers.guard, handlers.faults, handlers.replier,
           handlers.lookups, handlers.mapped_pages, handlers.write_calls, handlers.opens, handlers.directories);
+  archive(*dispatcher_.lock_queues, *dispatcher_.inode_locks);
   gate_.Transfer(archive, dispatcher_.replayable_requests);
 }
 

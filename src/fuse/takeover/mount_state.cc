@@ -6,6 +6,13 @@
 #include "fuse/dispatcher.h"
 
 namespace firn {
+namespace {
+
+void TransferDuration(StateArchive& archive, Duration& duration) {
+  duration = Duration(archive.TransferNumber(duration.count()));
+}
+
+}  // namespace
 
 void KernelCache::SetGranting(bool is_granting) {
   is_granting_ = is_granting;
@@ -63,6 +70,31 @@ void DirectoryHandlers::Transfer(StateArchive& archive) {
     if (!stream) stream = std::make_shared<DirectoryStream>(client_, fid, std::move(opener));
     archive(*stream);
   });
+}
+
+// The calls in a lock's queue stay in the kernel, and the successor's first probe follows them.
+void LockQueueMonitor::Transfer(StateArchive& archive) {
+  archive(global_drain_end_);
+  archive.TransferEntries(queues_, [&](Fid lock) {
+    Queue& queue = archive.IsReading() ? GetOrCreateQueue(lock, GetNow() - kProbeInterval) : queues_.at(lock);
+    archive(queue.wait_start, queue.is_draining);
+    TransferDuration(archive, queue.used_budget);
+    if (archive.IsReading()) queue.hold_time = GetNow() + kProbeInterval;
+  });
+}
+
+void InodeLockMonitor::Transfer(StateArchive& archive) {
+  archive.TransferEntries(files_, [&](Fid fid) {
+    File& file = files_[fid];
+    archive(file.busy_start_time, file.progress_time, file.stall_start, file.stall_end, file.last_writeback_time,
+            file.last_thread);
+    archive.TransferEntries(file.waiters, [&](pid_t thread) {
+      Waiter& waiter = file.waiters[thread];
+      archive(waiter.call, waiter.start_time);
+      TransferDuration(archive, waiter.request_duration);
+    });
+  });
+  if (archive.IsReading() && !files_.empty()) checker_.Spawn(CheckFiles());
 }
 
 }  // namespace firn

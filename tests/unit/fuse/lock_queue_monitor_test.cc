@@ -4,8 +4,10 @@
 
 #include <map>
 
+#include <google/protobuf/io/zero_copy_stream_impl_lite.h>
 #include <gtest/gtest.h>
 
+#include "client/state_archive.h"
 #include "sim/runtime/sim_lock.h"
 #include "sim/runtime/world.h"
 
@@ -207,6 +209,31 @@ TEST_F(LockQueueMonitorTest, ShortBacklogAgeEndsAfterFiveTimesItsDuration) {
   EXPECT_EQ(monitor_.GetBacklogAge(), 100ms);
   world_.RunFor(1ms);
   EXPECT_EQ(monitor_.GetBacklogAge(), 0s);
+}
+
+TEST_F(LockQueueMonitorTest, SuccessorOfATakeoverKeepsTheAgeOfAQueue) {
+  StartThreads(200, {});
+  world_.RunFor(8s);
+  std::string state;
+  {
+    google::protobuf::io::StringOutputStream stream(&state);
+    google::protobuf::io::CodedOutputStream output(&stream);
+    StateArchive writer(output, /*version=*/1);
+    writer(monitor_);
+  }
+  LockQueueMonitor successor([this](Fid lock) { return ProbeLock(lock); },
+                             [](pid_t /*thread*/) { return SystemCall(); });
+  google::protobuf::io::ArrayInputStream stream(state.data(), static_cast<int>(state.size()));
+  google::protobuf::io::CodedInputStream input(&stream);
+  StateArchive reader(input, /*version=*/1);
+  reader(successor);
+  ASSERT_FALSE(reader.HasFailed());
+
+  world_.RunFor(2s);
+  EXPECT_GE(successor.GetMaxWait(kRootFid), 10s);
+  JoinThreads();
+  world_.RunFor(5s);
+  EXPECT_EQ(successor.GetMaxWait(kRootFid), 0s);
 }
 
 }  // namespace
