@@ -674,3 +674,24 @@ The next starts once `firn status` shows no pending repair.
 | `pause_majority` | `meta` |
 | `takeover`, which may only end a running `firn` command with status 75 | `mount` |
 | `kill_all` | All processes at once, except those that the steady period keeps running |
+
+# Checks of 0.4.0
+
+Both ran with a `purge_delay` of 2 s, on a machine that other work kept at a load average of 100 to 890.
+
+| Audit | Commit | Load | Calls | Faults | Violations |
+| --- | --- | --- | --- | --- | --- |
+| Seed 50401 | 389a1f61 | 30 min | 2,658,982 | 231 | 6; see below |
+| Seed 50402, directories split at 4 names | 3f316c73 | 10 min, too short for the check of resources | 1,281,966 | 78 | None |
+
+Neither found a loss, a stale answer or an exceeded bound, and none of 381,724 restores failed. In the first, 57 archives failed, all with `BUSY`.
+
+| Violation | Cause |
+| --- | --- |
+| H7: `firn undelete` did not find a tree within `purge_delay` | A fault in the command's error when its mount has just been killed; [fixed](bugs/undelete-on-dead-mount.md) |
+| The long-lived mount had two process ids | A fault of the audit, which chose that mount for a takeover. It no longer does; no run with a steady period has followed |
+| G3, three times: the median of each mount's descriptors rose from about 200 to 250 | No leak. Most samples were between 120 and 360, and a mount had 364 within a minute of its start. In the second run most were the `syscall` and `stack` files that `CheckDetector` keeps for 10 s, for at most 1,024 threads. Their number follows the rate of new callers |
+| G3: a metadata node's descriptors rose from 303 to 456 | It was restarted several times, and each start begins near 200. The node that kept running had 445, 447 and 467 |
+
+The check was not changed, so it can report such descriptors again. **The memory of the metadata node that kept running rose in every quarter**: 112, 144, 156 and
+174 MiB, which is just within the limit. The cause was not analysed.
