@@ -151,6 +151,7 @@ the code of its date, and the [manual](../docs/README.md) describes the present.
 - [The simulator](simulation.md): its checkers, the bugs that it found, and [two corrections of its model](simulator-model-corrections.md).
 - [The mount in the simulator](kernel-model.md): the real mount runs on a model of the kernel.
 - [The audit](audit.md): every run of the independent checker, and its findings.
+- [The independent check of 0.4.0](final-check.md): a model's record of calls under faults, checked against each promise.
 - [Final runs](final-runs.md): the reproducers of earlier bugs, the three failures at full size, and a fresh clone, for 0.4.0.
 - [Conformance](conformance.md): what pjdfstest, xfstests and fsx found, and how to repeat them.
 - [Sanitizers and fuzzers](sanitizers.md): their runs and findings.
