@@ -76,6 +76,7 @@ the code of its date, and the [manual](../docs/README.md) describes the present.
 - [Undelete](undelete.md): the deletion record is on the inode's shard, where one log orders it with the purge.
 - [Tree queries](tree-queries.md): the mount keeps the queue of directories, and the shards read them in batches.
 - [The change log](change-log.md): each shard numbers its records, and readers merge them by time.
+- [Classes](classes.md): a walk on the servers, and why expiry trusts neither the atime nor the wall clock.
 - [The control channel](control-channel.md): `firn` runs jobs in the mount through an ioctl on an open directory.
 - [`fsck`](fsck.md): it compares sums of hashes, so it runs online in little memory.
 

@@ -18,6 +18,7 @@ void AddRemoveCommand(CLI::App& app, ExitStatus& exit_status);
 void AddFindCommand(CLI::App& app, ExitStatus& exit_status);
 void AddDuCommand(CLI::App& app, ExitStatus& exit_status);
 void AddChangeLogCommand(CLI::App& app, ExitStatus& exit_status);
+void AddClassCommand(CLI::App& app, ExitStatus& exit_status);
 void AddPathCommand(CLI::App& app, ExitStatus& exit_status);
 void AddDirectoryCommand(CLI::App& app, ExitStatus& exit_status);
 void AddUndeleteCommand(CLI::App& app, ExitStatus& exit_status);

@@ -26,16 +26,13 @@ int main(int argument_count, char** arguments) {
   app.get_formatter()->column_width(38);
 
   ExitStatus exit_status = ExitStatus::kSuccess;
-  for (const auto add_command : {AddHsmCommand,       AddStageCommand,         AddRemoveCommand,
-                                 AddUndeleteCommand,  AddFindCommand,          AddDuCommand,
-                                 AddChangeLogCommand, AddPathCommand,          AddDirectoryCommand,
-                                 AddImportCommand,    AddQuotaCommand,         AddStatusCommand,
-                                 AddFsckCommand,      AddClusterCommand,       AddMountCommand,
-                                 AddServerCommands,   AddCertificatesCommand,  AddNodeCommand,
-                                 AddDiskCommand,      AddShardCommand,         AddUpgradeCommand,
-                                 AddVolumeCommand,    AddBackendCommand,       AddForceElectionCommand,
-                                 AddBackupCommand,    AddAcceptHistoryCommand, AddMaintenanceCommand,
-                                 AddCompletionCommand}) {
+  for (const auto add_command :
+       {AddHsmCommand,    AddStageCommand,         AddRemoveCommand,       AddUndeleteCommand,  AddFindCommand,
+        AddDuCommand,     AddChangeLogCommand,     AddPathCommand,         AddDirectoryCommand, AddImportCommand,
+        AddQuotaCommand,  AddClassCommand,         AddStatusCommand,       AddFsckCommand,      AddClusterCommand,
+        AddMountCommand,  AddServerCommands,       AddCertificatesCommand, AddNodeCommand,      AddDiskCommand,
+        AddShardCommand,  AddUpgradeCommand,       AddVolumeCommand,       AddBackendCommand,   AddForceElectionCommand,
+        AddBackupCommand, AddAcceptHistoryCommand, AddMaintenanceCommand,  AddCompletionCommand}) {
     add_command(app, exit_status);
   }
   app.footer(R"(Commands that act through a mount work with your own permissions, and need no key.

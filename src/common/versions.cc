@@ -18,6 +18,7 @@ constexpr auto kReleasedLevels = std::to_array<LevelFormats>({
     {6, 4, pb::COMMAND_VERSION_STAGING},            // kStagingLevel
     {6, 4, pb::COMMAND_VERSION_STAGING},            // kDataDisksLevel
     {6, 4, pb::COMMAND_VERSION_CHANGE_LOG},         // kChangeLogLevel
+    {6, 4, pb::COMMAND_VERSION_CLASSES},            // kClassesLevel
 });
 
 // The highest wire version of the previous release, or 6 while that is higher.

@@ -23,6 +23,7 @@ inline constexpr FeatureLevel kInventoryIndexesLevel = 5;
 inline constexpr FeatureLevel kStagingLevel = 6;
 inline constexpr FeatureLevel kDataDisksLevel = 7;
 inline constexpr FeatureLevel kChangeLogLevel = 8;
+inline constexpr FeatureLevel kClassesLevel = 9;
 
 // The formats that a cluster writes while a level is active.
 struct LevelFormats {

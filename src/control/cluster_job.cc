@@ -5,6 +5,7 @@
 #include "admin/status.h"
 #include "admin/upgrade.h"
 #include "control/change_log_job.h"
+#include "control/class_job.h"
 #include "control/path_report.h"
 #include "control/queue_report.h"
 #include "control/quota_job.h"
@@ -54,6 +55,8 @@ Task<> SelectJob(const ClusterJobContext& context, const Caller& caller, Fid dir
   if (options.has_quota()) return RunQuotaJob(context.client, caller, directory, options.quota(), context.output);
   if (options.has_change_log())
     return RunChangeLogJob(context.client.GetRouter(), options.change_log(), context.output);
+  if (options.has_classes())
+    return RunClassJob(context.client.GetRouter(), directory, options.classes(), context.output);
   if (options.has_queue()) return ReportQueue(context.client, context.config, caller, options.queue(), context.output);
   if (options.has_stage())
     return RunStageJob(context.client.GetRouter(), caller.GetLoadedCredentials(), options.stage(), context.output);

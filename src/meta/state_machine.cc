@@ -17,6 +17,7 @@
 #include "meta/recovery/recovery.h"
 #include "meta/state/change_consumers.h"
 #include "meta/state/change_log.h"
+#include "meta/state/class_state.h"
 #include "meta/state/deletions.h"
 #include "meta/state/garbage.h"
 #include "meta/state/history.h"
@@ -63,7 +64,10 @@ ShardStateMachine::Outcome ShardStateMachine::Apply(uint64_t index, pb::Command&
   if (command.has_recovery()) {
     for (const pb::FinishIntent& finish : ListFinishedIntents(state_, command.recovery())) ApplyFinishIntent(finish);
     outcome.is_reloaded = ApplyRecoveryCommand(state_, intents_, command.recovery(), batch, outcome.result);
-    if (outcome.is_reloaded && !IsRecovering(state_)) RestartChangeLog(state_);
+    if (outcome.is_reloaded && !IsRecovering(state_)) {
+      RestartChangeLog(state_);
+      RestartClasses(state_);
+    }
   } else if (IsRecovering(state_) && !command.has_history()) {
     outcome.result.set_error(pb::UNAVAILABLE);  // It was proposed before the restore began.
   } else {
@@ -134,6 +138,13 @@ pb::CommandResult ShardStateMachine::ApplyCommand(pb::Command& command) {
       break;
     case pb::Command::kChangeLog:
       result.set_error(ApplyChangeLogCommand(state_, command.change_log()));
+      break;
+    case pb::Command::kClasses:
+      if (command.classes().has_expire()) {
+        ApplyExpiry(*command.mutable_classes()->mutable_expire(), result);
+      } else {
+        result.set_error(ApplyClassCommand(state_, command.classes()));
+      }
       break;
     case pb::Command::kRecovery:  // See Apply.
       break;
@@ -273,6 +284,15 @@ void ShardStateMachine::ApplyLocalSteps(const pb::Credentials& caller, Steps& st
   ApplySteps(state_, steps, check_results);
   if (check_results.has_attributes())
     result.mutable_mutate()->set_allocated_attributes(check_results.release_attributes());
+}
+
+void ShardStateMachine::ApplyExpiry(pb::ClassCommand::Expiry& expiry, pb::CommandResult& result) {
+  if (!IsStillDue(state_, expiry)) return result.set_error(pb::ENTRY_CHANGED);
+  ApplyLocalSteps(pb::Credentials(), *expiry.mutable_steps(), *expiry.mutable_check_results(), result);
+  if (result.blocking_intent() != 0 || result.error() != pb::OK) return;
+  RecordExpiredLinks(state_, expiry);
+  if (!expiry.decision().intents().empty())
+    state_.Put(MakeDecisionKey(expiry.decision().transaction()), expiry.decision().SerializeAsString());
 }
 
 void ShardStateMachine::ApplyCommitWrite(pb::MutateCommand& command, pb::CommandResult& result) {

@@ -38,6 +38,7 @@ class ShardStateMachine {
   uint64_t FindPendingCreation(const pb::Hsm& request) const;
   void ApplyLocalSteps(const pb::Credentials& caller, Steps& steps, pb::CheckResults& check_results,
                        pb::CommandResult& result);
+  void ApplyExpiry(pb::ClassCommand::Expiry& expiry, pb::CommandResult& result);
   void ApplyCommitWrite(pb::MutateCommand& command, pb::CommandResult& result);
   void ApplyRemoveBatch(const pb::Credentials& caller, const pb::RemoveBatch& batch, pb::MutateResponse& response);
   void ApplyUndeleteBatch(const pb::Credentials& caller, const pb::Mutation& mutation, pb::MutateResponse& response);

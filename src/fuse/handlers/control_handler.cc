@@ -107,6 +107,9 @@ class ControlHandler : public IoctlHandler {
     if (options.has_change_log() && !is_privileged) {
       return Status(pb::NOT_PERMITTED, "the change log names the files of all users, so only root may use it");
     }
+    if (options.has_classes() && !options.classes().has_show() && !IsSuperuser(ioctl.caller)) {
+      return Status(pb::NOT_PERMITTED, "only root may change, list or preview classes");
+    }
     if (options.has_maintenance() && !is_privileged) {
       return Status(pb::NOT_PERMITTED, "only root may change the maintenance settings");
     }

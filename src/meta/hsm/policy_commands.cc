@@ -12,7 +12,8 @@ namespace {
 std::optional<pb::Inode> GetDueInode(const ShardState& state, Fid fid, bool is_archive, uint64_t cutoff_ms) {
   std::optional<pb::Inode> inode = state.GetInode(fid);
   const std::optional<PolicyKey> key = inode ? GetPolicyKey(*inode) : std::nullopt;
-  if (!key || (key->queue == kArchiveQueue) != is_archive || key->time_ms > cutoff_ms) return std::nullopt;
+  if (!key || key->time_ms > cutoff_ms) return std::nullopt;
+  if (is_archive ? key->queue != kArchiveQueue : !key->IsForRelease()) return std::nullopt;
   return inode;
 }
 

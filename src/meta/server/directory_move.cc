@@ -90,17 +90,18 @@ Task<Status> TransactionCoordinator::PrepareDirectoryMove(Transaction& transacti
   // All other moves would wait while this one holds the lock and waits for a shard that is out of reach. A call with a
   // ticket has had the lock before, and must ask again within its reservation.
   if (ticket.id() == 0) FIRN_CO_RETURN_IF_ERROR(co_await prefetch_status.Take());
-  FIRN_CO_RETURN_IF_ERROR(
-      co_await AcquireMoveLock(transaction, move->change_links().fid(), ticket.id(), call_start_time));
+  pb::Step::LockDirectoryMoves lock;
+  lock.set_directory(move->change_links().fid());
+  FIRN_CO_RETURN_IF_ERROR(co_await AcquireMoveLock(transaction, std::move(lock), ticket.id(), call_start_time));
   FIRN_CO_RETURN_IF_ERROR(co_await CheckMovedNames(transaction, steps));
   prefetch.CancelAll();
   co_return co_await CheckForLoop(transaction, move->change_links(), probable_ancestors);
 }
 
-Task<Status> TransactionCoordinator::AcquireMoveLock(Transaction& transaction, Fid directory, uint64_t ticket_id,
-                                                     TimePoint call_start_time) {
+Task<Status> TransactionCoordinator::AcquireMoveLock(Transaction& transaction, pb::Step::LockDirectoryMoves lock,
+                                                     uint64_t ticket_id, TimePoint call_start_time) {
   pb::PrepareRequest request = transaction.prepare;
-  request.add_steps()->mutable_lock_directory_moves()->set_directory(directory);
+  *request.add_steps()->mutable_lock_directory_moves() = std::move(lock);
   request.mutable_ticket()->set_id(ticket_id);
   const auto update_age = [&] { request.mutable_ticket()->set_age_ms(ToMilliseconds(GetNow() - call_start_time)); };
   while (true) {
@@ -110,6 +111,8 @@ Task<Status> TransactionCoordinator::AcquireMoveLock(Transaction& transaction, F
       core_.GetSnapshots().HandleMessage(*response);
       transaction.move_lock = response->intent();
       transaction.moving_directories = {response->moving_directories().begin(), response->moving_directories().end()};
+      if (response->is_directory_held())
+        co_return Status(pb::UNAVAILABLE, "the expiry of files below the directory is undecided");
     }
     if (response.code() != pb::BUSY || GetNow() >= transaction.deadline) co_return response.status();
   }

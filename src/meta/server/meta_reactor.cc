@@ -1,6 +1,7 @@
 #include "meta/server/meta_reactor.h"
 
 #include "cluster/change_log_methods.h"
+#include "cluster/class_methods.h"
 #include "cluster/map_methods.h"
 #include "cluster/meta_methods.h"
 #include "cluster/query_methods.h"
@@ -180,6 +181,13 @@ void MetaReactor::RegisterMethods() {
   change_log.Register(methods::kConfigureChangeLog, &ChangeLogService::Configure);
   change_log.Register(methods::kReadChanges, &ChangeLogService::ReadChanges);
   change_log.Register(methods::kFindPastNames, &ChangeLogService::FindPastNames);
+
+  auto classes = MakeDispatcher<ClassRegistryService>(&Leader::class_registry);
+  classes.Register(methods::kUpdateClasses, &ClassRegistryService::UpdateClasses);
+  classes.Register(methods::kCopyClasses, &ClassRegistryService::CopyClasses);
+  MakeDispatcher<ClassResolver>(&Leader::class_resolver)
+      .Register(methods::kReadAncestors, &ClassResolver::ReadAncestors);
+  MakeDispatcher<SweepService>(&Leader::sweeps).Register(methods::kSweep, &SweepService::Sweep);
 
   auto usage = MakeDispatcher<quota::UsageService>(&Leader::usage);
   usage.Register(methods::kListUsage, &quota::UsageService::ListUsage);

@@ -55,7 +55,11 @@ Task<Result<pb::PrepareResponse>> MoveLockQueue::Acquire(pb::Command& command) {
     exclusive_end_ = GetNow() + kExclusiveDuration;
   }
   for (const auto& [index, directory] : core_.GetIntents().ListMoveLocks()) {
-    if (index < own_index) response->add_moving_directories(directory);
+    if (index >= own_index) continue;
+    response->add_moving_directories(directory);
+    const auto& held = core_.GetIntents().GetIntents().at(index).steps(0).lock_directory_moves().held_directories();
+    if (std::ranges::binary_search(held, prepare.steps(0).lock_directory_moves().directory()))
+      response->set_is_directory_held(true);
   }
   co_return response;
 }

@@ -6,6 +6,7 @@
 #include "meta/server/access_recorder.h"
 #include "meta/server/leader_core.h"
 #include "meta/server/tiering_service.h"
+#include "meta/server/use_recorder.h"
 #include "meta/state/lease_keys.h"
 
 namespace firn::meta {
@@ -13,7 +14,8 @@ namespace firn::meta {
 // Answers linearizable reads from the leader's state, and grants leases on them.
 class ReadService {
  public:
-  ReadService(LeaderCore& core, TieringService& tiering) : core_(core), tiering_(tiering) {}
+  ReadService(LeaderCore& core, TieringService& tiering, UseRecorder& uses)
+      : core_(core), tiering_(tiering), uses_(uses) {}
 
   Task<Result<pb::LookupResponse>> Lookup(const CallContext& context, const pb::LookupRequest& request);
   Task<Result<pb::GetInodeResponse>> GetInode(const CallContext& context, const pb::GetInodeRequest& request);
@@ -79,6 +81,7 @@ class ReadService {
 
   LeaderCore& core_;
   TieringService& tiering_;
+  UseRecorder& uses_;
   mutable CompactionClaims compaction_claims_;
   AccessRecorder accesses_{core_};
 };

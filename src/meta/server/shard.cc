@@ -85,6 +85,7 @@ void Shard::Apply(uint64_t index, std::string_view command_bytes, WriteBatch& ba
   leader_->core.HandleApplied(index, command, outcome);
   if (command.has_recovery()) return;  // The other services start again after it.
   if (!outcome.effects.changed_actions.empty()) leader_->coordinator->HandleEffects(outcome.effects);
+  if (command.has_classes()) leader_->class_resolver.HandleApplied(command.classes());
   leader_->locks.HandleApplied(command, outcome.effects);
   leader_->splitter.HandleApplied(command);
   leader_->mutations.GetRemovals().HandleEffects(outcome.effects);

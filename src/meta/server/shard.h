@@ -9,6 +9,7 @@
 #include "meta/server/backup_service.h"
 #include "meta/server/change_log_service.h"
 #include "meta/server/chunk_service.h"
+#include "meta/server/class_registry_service.h"
 #include "meta/server/deletion_service.h"
 #include "meta/server/directory_splitter.h"
 #include "meta/server/history_service.h"
@@ -28,6 +29,7 @@
 #include "meta/server/session_service.h"
 #include "meta/server/stage_registry.h"
 #include "meta/server/stage_share_service.h"
+#include "meta/server/sweep_service.h"
 #include "meta/server/transaction_participant.h"
 
 namespace firn::meta {
@@ -44,8 +46,10 @@ struct Leader {
   TransactionParticipant participant{core};
   DirectorySplitter splitter{core, transactions};
   ReleaseService releases{core, *coordinator};
-  TieringService tiering{core, *coordinator, releases};
-  ReadService reads{core, tiering};
+  ClassResolver class_resolver{core};
+  UseRecorder uses{core, class_resolver};
+  TieringService tiering{core, *coordinator, releases, class_resolver};
+  ReadService reads{core, tiering, uses};
   SessionService sessions{core};
   LockService locks{core};
   MutationService mutations{core, transactions, releases, tiering};
@@ -66,6 +70,8 @@ struct Leader {
   InspectionService inspection{core, *coordinator, tiering};
   QueryService queries{core, reads, *coordinator};
   ChangeLogService change_log{core};
+  ClassRegistryService class_registry{core, class_resolver};
+  SweepService sweeps{core, class_resolver, transactions, releases};
   BackupService backups{core};
   RecoveryService recovery{core, history};
   TaskScope request_tasks;

@@ -57,14 +57,16 @@ uint64_t GetMaxPinnedGrowth(const pb::Inode& inode, const pb::CommitWrite& commi
 
 }  // namespace
 
-TieringService::TieringService(LeaderCore& core, hsm::Coordinator& coordinator, ReleaseService& releases)
+TieringService::TieringService(LeaderCore& core, hsm::Coordinator& coordinator, ReleaseService& releases,
+                               ClassResolver& classes)
     : core_(core),
       config_(core.GetConfig()),
       coordinator_(coordinator),
       actions_(coordinator.GetActionIndex()),
       releases_(releases),
       use_time_resolution_(std::min<Duration>(config_.archive_quiet_time / kUseTimeStepsPerQuietTime, 1min)),
-      pin_reservations_(config_, core.GetState()) {
+      pin_reservations_(config_, core.GetState()),
+      deferrer_(core, classes, directive_) {
   actions_.SetRestoreAllowance(0);
   tasks_.Spawn(Run());
 }
@@ -194,7 +196,14 @@ Task<> TieringService::Run() {
   co_await Sleep(kPageInterval);  // The leader is still being constructed.
   while (true) {
     co_await StoreUseTimes();
-    co_await QueueArchives();
+    if (archive_task_.GetTaskCount() == 0) {
+      // A file's class is read from other shards, which must not delay the report.
+      if (deferrer_.IsActive()) {
+        archive_task_.Spawn(QueueArchives());
+      } else {
+        co_await QueueArchives();
+      }
+    }
     co_await RemoveExpiredPins();
     co_await coordinator_.UpdateSuspendedRestores(directive_.is_above_high_watermark());
     pb::SpaceReport report = BuildReport();
@@ -386,6 +395,8 @@ Task<> TieringService::QueueArchives() {
     const auto is_due = [&](const PolicyKey& key) { return key.time_ms <= quiet_ms || !IsOpen(key.fid); };
     const std::vector<PolicyKey> keys = ScanQueue(kArchiveQueue, command.cutoff_ms(), kFilesPerEntry, is_due);
     for (const PolicyKey& key : keys) command.add_archive_fids(key.fid);
+    // The command then skips the files that have left the queue.
+    if (deferrer_.IsActive() && !(co_await deferrer_.DeferArchives(keys)).ok()) break;
     if (keys.empty() || !co_await ExecutePolicyCommand(std::move(command)) || keys.size() < kFilesPerEntry) break;
   }
 }

@@ -7,6 +7,7 @@
 #include <set>
 #include <vector>
 
+#include "meta/server/archive_deferrer.h"
 #include "meta/server/pin_reservations.h"
 #include "meta/server/release_service.h"
 #include "meta/server/write_admission.h"
@@ -19,7 +20,7 @@ namespace firn::meta {
 // reports to the SpaceAllocator, and carries out its directives. Its memory does not depend on the number of files.
 class TieringService {
  public:
-  TieringService(LeaderCore& core, hsm::Coordinator& coordinator, ReleaseService& releases);
+  TieringService(LeaderCore& core, hsm::Coordinator& coordinator, ReleaseService& releases, ClassResolver& classes);
 
   void HandleEffects(const Effects& effects);
 
@@ -118,6 +119,8 @@ class TieringService {
   uint64_t reported_used_bytes_ = 0;
   Notifier input_changed_;
   WriteAdmission writes_{config_, directive_, [this] { return GetUsedBytes(); }, input_changed_};
+  ArchiveDeferrer deferrer_;
+  TaskScope archive_task_;
   TaskScope release_task_;
   TaskScope tasks_;
 };

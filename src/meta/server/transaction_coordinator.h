@@ -35,6 +35,10 @@ class TransactionCoordinator {
   // In split_transaction.cc. Fails with ALREADY_EXISTS for a split directory. After an error nothing changed.
   Task<Status> SplitDirectory(Fid directory, pb::PartitionRange range);
 
+  // In expiry_transaction.cc. Keeps expiry.directories from moving, calls `verify_directories`, and then removes the
+  // names of expiry.steps unless one of their files is open. Those are on this shard. After an error nothing changed.
+  Task<Status> ExpireFiles(pb::ClassCommand::Expiry expiry, Function<Task<Status>()> verify_directories);
+
   Task<Result<pb::ResolveResponse>> Resolve(const CallContext& context, const pb::ResolveRequest& request);
 
  private:
@@ -85,11 +89,15 @@ class TransactionCoordinator {
   // In directory_move.cc. Does nothing unless `steps` move a directory. Fails with ENTRY_CHANGED, and releases the
   // lock, if a name is no longer what `steps` expect.
   Task<Status> PrepareDirectoryMove(Transaction& transaction, const Steps& steps, const pb::MoveTicket& ticket);
-  Task<Status> AcquireMoveLock(Transaction& transaction, Fid directory, uint64_t ticket_id, TimePoint call_start_time);
+  Task<Status> AcquireMoveLock(Transaction& transaction, pb::Step::LockDirectoryMoves lock, uint64_t ticket_id,
+                               TimePoint call_start_time);
   void ReleaseMoveLock(Transaction& transaction, bool expects_retry);
   Task<Status> CheckMovedNames(Transaction& transaction, const Steps& steps);
   Task<Status> CheckForLoop(Transaction& transaction, const pb::Step::ChangeLinks& move,
                             const std::set<Fid>& probable_ancestors);
+
+  Task<Result<LeaderCore::Applied>> PrepareAndProposeExpiry(Transaction& transaction, pb::ClassCommand::Expiry expiry,
+                                                            Function<Task<Status>()> verify_directories);
 
   // Participants learn of a commit only once `change` is visible: until then a client may still cache this shard's
   // half of the old state.

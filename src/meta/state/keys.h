@@ -42,6 +42,10 @@ enum class Table : char {
   kNameChange = 'm',       // fid, sequence -> empty
   kChangeConsumers = 'n',  // -> ChangeConsumers, on the first shard
 
+  // See meta/state/class_state.h.
+  kClassRegistry = 'a',  // -> ClassRegistry
+  kClassClock = 'k',     // -> ClassClock
+
   // See meta/state/inventory_index.h.
   kGroupChunk = 'G',  // placement group (2 bytes), chunk id -> empty
   kDigest = 'r',      // range of FIDs -> RangeDigest

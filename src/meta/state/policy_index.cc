@@ -49,6 +49,7 @@ void UpdateTieringState(const ShardState& state, const pb::Inode& previous, pb::
   tiering.set_allows_sparse_archive(IsMostlyHoles(inode) &&
                                     rules::kPolicyArchivesSparseFiles.AppliesTo(state.entry_version()));
   tiering.set_needs_archive(needs_archive);
+  if (has_action) tiering.clear_is_archive_deferred();
   const bool has_changed = before.data_version() != after.data_version();
   if (has_changed) tiering.set_change_time_ms(now_ms);
   if (has_changed || before.is_released() != after.is_released()) tiering.set_use_time_ms(now_ms);
@@ -87,7 +88,8 @@ std::optional<PolicyKey> GetPolicyKey(const pb::Inode& inode) {
   if (!IsArchivedAndClean(inode) || tiering.needs_archive()) {
     if ((inode.hsm_flags() & pb::HSM_NO_ARCHIVE) != 0 || (IsMostlyHoles(inode) && !tiering.allows_sparse_archive()))
       return std::nullopt;
-    return PolicyKey{kArchiveQueue, tiering.change_time_ms(), attributes.fid()};
+    return PolicyKey{tiering.is_archive_deferred() ? kDeferredQueue : kArchiveQueue, tiering.change_time_ms(),
+                     attributes.fid()};
   }
   if ((inode.hsm_flags() & pb::HSM_NO_RELEASE) != 0 || attributes.is_released()) return std::nullopt;
   return PolicyKey{static_cast<uint8_t>(std::bit_width(attributes.size())),

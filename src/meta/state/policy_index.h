@@ -16,7 +16,9 @@ namespace firn::meta {
 inline constexpr uint8_t kArchiveQueue = 0;
 // Pinned files, by the end of their earliest pin. A file has this key in addition to the other.
 inline constexpr uint8_t kPinQueue = 52;
-inline constexpr uint8_t kPolicyQueueCount = kPinQueue + 1;
+// As kArchiveQueue, for the files whose class postpones or forbids their archive.
+inline constexpr uint8_t kDeferredQueue = 53;
+inline constexpr uint8_t kPolicyQueueCount = kDeferredQueue + 1;
 
 // After an archive has failed or was cancelled, or a release has found a copy missing.
 inline constexpr Duration kPolicyRetryDelay = 1min;
@@ -25,6 +27,7 @@ struct PolicyKey {
   static PolicyKey Decode(std::string_view key);
   std::string Encode() const { return MakeKey(Table::kPolicy, queue, time_ms, fid); }
   bool operator==(const PolicyKey&) const = default;
+  bool IsForRelease() const { return queue > kArchiveQueue && queue < kPinQueue; }
 
   uint8_t queue = 0;
   uint64_t time_ms = 0;  // Wall time.

@@ -1,0 +1,17 @@
+#pragma once
+
+#include "proto/class.pb.h"
+#include "rpc/method.h"
+
+// Call them through a ShardRouter.
+namespace firn::methods {
+
+// For the first shard.
+inline constexpr Method<pb::UpdateClassesRequest, pb::ClassRegistry> kUpdateClasses{450, "UpdateClasses", kClientRole};
+inline constexpr Method<pb::ClassRegistry, pb::Empty> kCopyClasses{451, "CopyClasses", kMetaRole};
+inline constexpr Method<pb::ReadAncestorsRequest, pb::ReadAncestorsResponse> kReadAncestors{
+    452, "ReadAncestors", kClientRole | kMetaRole, MethodKind::kQueueable};
+inline constexpr Method<pb::SweepRequest, pb::SweepResponse> kSweep{453, "Sweep", kClientRole | kMetaRole,
+                                                                    MethodKind::kQueueable};
+
+}  // namespace firn::methods
