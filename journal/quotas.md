@@ -164,3 +164,13 @@ command waits for that; interrupting it stops only the wait, and repeating it wa
 The rename of a directory can leave a file with names in several projects. It then counts for one of them, at first for
 that tree's new project. Names outside of all projects do not matter, and when the last name in its project is removed, the
 file joins the project of another name in the background. For a file that had over 32 names before 0.3.0, only 32 of their directories are considered.
+
+## Limits on resident bytes
+
+Added with [classes](classes.md), at level 9. The limit refuses commits that add data, and a `chown` or a rename into a full account. It never refuses a restore: a read of a released file must work, and refusing only
+bulk restores would need the queued bytes of each account. So restores can exceed it, and then block the owner's writes until files are released. Releasing an account's oldest files by itself would need a queue for each account, and was not built.
+
+A write below the file's size can add resident data, by filling a hole or covering released data. So if the whole file would not fit, the size limit that the mount gets is only the account's free space, and writes beyond that offset are committed one by one.
+That is slow for a sparse file that is larger than the quota, but the failing call is the `write`. Stores into a mapping of holes fail only at `msync` or `close`, since `fallocate` reserves nothing.
+
+An independent test found three faults in the first version: appends to a sparse or released file were refused by that low limit, an unlinked file could fill its holes uncounted, and an overwrite of more than 16 extents counted as growth.

@@ -18,6 +18,7 @@ struct QuotaArguments {
   std::optional<std::string> group;
   std::optional<std::string> project;
   std::optional<std::string> bytes;
+  std::optional<std::string> resident_bytes;
   std::optional<std::string> files;
   std::string mount;
   bool is_json = false;
@@ -71,21 +72,25 @@ Result<uint64_t> ParseLimit(std::string_view option, const std::string& text,
 Result<pb::SetQuota> ParseChange(const QuotaArguments& arguments) {
   const Result<pb::Account> account = ParseAccount(arguments);
   FIRN_RETURN_IF_ERROR(account);
-  if (!arguments.project && !arguments.bytes && !arguments.files)
-    return Status(pb::INVALID_ARGUMENT, "give --bytes or --files");
+  if (!arguments.project && !arguments.bytes && !arguments.resident_bytes && !arguments.files)
+    return Status(pb::INVALID_ARGUMENT, "give --bytes, --resident-bytes or --files");
   const Result<uint64_t> bytes = ParseLimit("--bytes", arguments.bytes.value_or("none"), ParseSize);
   FIRN_RETURN_IF_ERROR(bytes);
+  const Result<uint64_t> resident_bytes =
+      ParseLimit("--resident-bytes", arguments.resident_bytes.value_or("none"), ParseSize);
+  FIRN_RETURN_IF_ERROR(resident_bytes);
   const Result<uint64_t> files = ParseLimit("--files", arguments.files.value_or("none"), ParseCount);
   FIRN_RETURN_IF_ERROR(files);
   pb::SetQuota change;
   *change.mutable_account() = *account;
   if (arguments.bytes) change.set_bytes(*bytes);
+  if (arguments.resident_bytes) change.set_resident_bytes(*resident_bytes);
   if (arguments.files) change.set_files(*files);
   return change;
 }
 
 ExitStatus RunChange(QuotaArguments arguments, bool is_removal) {
-  if (is_removal) arguments.bytes = arguments.files = "none";
+  if (is_removal) arguments.bytes = arguments.resident_bytes = arguments.files = "none";
   const Result<pb::SetQuota> change = ParseChange(arguments);
   if (!change.ok()) return ReportUsageError(change.status());
   pb::JobOptions options;
@@ -113,7 +118,8 @@ Json FormatAsJson(const pb::QuotaEvent& event) {
            byte_count <= UINT64_MAX ? Json(static_cast<uint64_t>(byte_count)) : Json(static_cast<double>(byte_count))},
           {"resident_bytes", item.usage().resident_bytes()},
           {"files_limit", format_limit(item.limits().files())},
-          {"bytes_limit", format_limit(item.limits().bytes())}};
+          {"bytes_limit", format_limit(item.limits().bytes())},
+          {"resident_bytes_limit", format_limit(item.limits().resident_bytes())}};
 }
 
 std::vector<std::string> FormatAsRow(const pb::QuotaEvent& event) {
@@ -126,7 +132,8 @@ std::vector<std::string> FormatAsRow(const pb::QuotaEvent& event) {
           limits.files() == 0 ? "-" : std::to_string(limits.files()),
           FormatApproximateSize(usage.bytes) + mark_if_full(usage.bytes, limits.bytes()),
           limits.bytes() == 0 ? "-" : FormatApproximateSize(limits.bytes()),
-          FormatApproximateSize(usage.resident_bytes)};
+          FormatApproximateSize(usage.resident_bytes) + mark_if_full(usage.resident_bytes, limits.resident_bytes()),
+          limits.resident_bytes() == 0 ? "-" : FormatApproximateSize(limits.resident_bytes())};
 }
 
 ExitStatus RunReport(const QuotaArguments& arguments) {
@@ -142,7 +149,8 @@ ExitStatus RunReport(const QuotaArguments& arguments) {
     const pb::AccountUsage& item = event.account();
     return std::tuple(item.account().kind(), -Usage::FromProto(item.usage()).bytes, item.account().id());
   });
-  std::vector<std::vector<std::string>> rows = {{"KIND", "NAME", "FILES", "LIMIT", "BYTES", "LIMIT", "RESIDENT"}};
+  std::vector<std::vector<std::string>> rows = {
+      {"KIND", "NAME", "FILES", "LIMIT", "BYTES", "LIMIT", "RESIDENT", "LIMIT"}};
   std::ranges::transform(*events, std::back_inserter(rows), FormatAsRow);
   PrintTable(rows);
   return ExitStatus::kSuccess;
@@ -175,6 +183,9 @@ void AddQuotaCommand(CLI::App& app, ExitStatus& exit_status) {
   AddAccountOptions(set, *arguments);
   set.add_option("--bytes", arguments->bytes, "Limit on the files' sizes, released or not; 0 or none for no limit")
       ->type_name("SIZE");
+  set.add_option("--resident-bytes", arguments->resident_bytes,
+                 "Limit on the data on the fast tier; 0 or none for no limit")
+      ->type_name("SIZE");
   set.add_option("--files", arguments->files, "Limit on files, directories and symbolic links; 0 or none for no limit")
       ->type_name("COUNT");
   set.footer(
@@ -187,7 +198,7 @@ Examples:
   set.callback([arguments, &exit_status] { exit_status = RunChange(*arguments, /*is_removal=*/false); });
 
   CLI::App& remove = AddSubcommand(
-      quota, "remove", "Remove both limits, and return a project's tree to its parent's project", *arguments);
+      quota, "remove", "Remove all limits, and return a project's tree to its parent's project", *arguments);
   AddAccountOptions(remove, *arguments);
   remove.footer("Example:\n  firn quota remove --user alice /mnt/firn");
   remove.callback([arguments, &exit_status] { exit_status = RunChange(*arguments, /*is_removal=*/true); });
@@ -197,7 +208,7 @@ Examples:
   report.footer(
       R"(Root sees all accounts. Other users see their own, their groups' and those of the projects that they can reach.
 A * marks a limit that has been reached. The JSON fields are `kind`, `id`, `name`, `files`, `bytes`, `resident_bytes`,
-and `files_limit` and `bytes_limit`, which are null without a limit.
+and `files_limit`, `bytes_limit` and `resident_bytes_limit`, which are null without a limit.
 
 Example:
   firn quota report /mnt/firn)");

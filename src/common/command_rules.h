@@ -72,5 +72,6 @@ inline constexpr Rule kRequestersMayCancel{pb::COMMAND_VERSION_FORMAT_4};
 inline constexpr Rule kInventoriesAreIndexed{pb::COMMAND_VERSION_INVENTORY_INDEXES};
 
 inline constexpr Rule kRecoveriesRestartClasses{pb::COMMAND_VERSION_CLASSES};
+inline constexpr Rule kResidentBytesHaveLimits{pb::COMMAND_VERSION_CLASSES};
 
 }  // namespace firn::rules

@@ -86,7 +86,9 @@ inline Charge GetCharge(const pb::Attributes& attributes, uint64_t resident_byte
   return charge;
 }
 
-inline bool HasLimit(const pb::QuotaLimits& limits) { return limits.files() != 0 || limits.bytes() != 0; }
+inline bool HasLimit(const pb::QuotaLimits& limits) {
+  return limits.files() != 0 || limits.bytes() != 0 || limits.resident_bytes() != 0;
+}
 
 inline bool IsProjectDirectory(const pb::Attributes& attributes) { return attributes.project() == attributes.fid(); }
 

@@ -5,6 +5,7 @@
 #include "admin/path_resolver.h"
 #include "admin/usage_report.h"
 #include "common/permissions.h"
+#include "common/versions.h"
 
 namespace firn {
 namespace {
@@ -12,6 +13,14 @@ namespace {
 Task<Status> ChangeQuota(Client& client, const Caller& caller, Fid directory, pb::QuotaJobOptions options) {
   if (!IsSuperuser(caller.GetLoadedCredentials())) co_return Status(pb::NOT_PERMITTED, "only root may change quotas");
   pb::SetQuota& change = *options.mutable_change();
+  if (change.resident_bytes() != 0) {
+    const bool is_map_current = co_await client.GetRouter().GetMapClient().FetchLatestMap();
+    if (GetFeatureLevel(client.GetRouter().GetMap()) < kClassesLevel) {
+      co_return Status(
+          is_map_current ? pb::NOT_SUPPORTED : pb::UNAVAILABLE,
+          fmt::format("a limit on resident bytes needs feature level {}; run `firn upgrade finalize`", kClassesLevel));
+    }
+  }
   const bool is_project = change.account().kind() == pb::ACCOUNT_PROJECT;
   if (is_project) {
     change.mutable_account()->set_id(directory);

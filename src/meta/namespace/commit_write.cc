@@ -46,6 +46,38 @@ bool HasValidSources(const pb::CommitWrite& request) {
   return true;
 }
 
+// The resident bytes that `extent` adds, or an upper bound once `extent_budget` is used up.
+uint64_t GetResidentGrowth(const ShardState& state, const pb::Inode& inode, const pb::Extent& extent,
+                           int& extent_budget) {
+  constexpr int kExtentsPerRead = 16;
+  const uint64_t extent_end = extent.offset() + extent.length();
+  uint64_t growth = extent.length();
+  for (uint64_t offset = extent.offset(); offset < extent_end && extent_budget > 0; extent_budget -= kExtentsPerRead) {
+    const Result<pb::Layout> layout = ReadLayout(state, inode, offset, kExtentsPerRead);
+    if (!layout.ok()) break;
+    for (const pb::Extent& stored : layout->extents()) {
+      const uint64_t begin = std::max(stored.offset(), offset);
+      const uint64_t end = std::min({stored.offset() + stored.length(), extent_end, layout->end()});
+      if (begin < end && (stored.has_chunk() || !stored.inline_data().empty())) growth -= end - begin;
+    }
+    offset = layout->end();
+  }
+  return growth;
+}
+
+bool FitsResidentLimits(const ShardState& state, const pb::Inode& inode, const pb::CommitWrite& request,
+                        uint64_t new_size) {
+  const uint64_t free_bytes = state.usage().GetFreeResidentBytes(inode.attributes());
+  if (new_size - std::min(new_size, inode.resident_bytes()) <= free_bytes) return true;
+  uint64_t growth = 0;
+  for (const pb::Extent& extent : request.extents()) growth += extent.length();
+  if (growth <= free_bytes || request.is_append()) return growth <= free_bytes;
+  growth = 0;
+  int extent_budget = 8 * kExtentBudget;
+  for (const pb::Extent& extent : request.extents()) growth += GetResidentGrowth(state, inode, extent, extent_budget);
+  return growth <= free_bytes;
+}
+
 }  // namespace
 
 uint32_t GetUnprivilegedMode(const ShardState& state, const pb::Credentials& caller, const pb::Attributes& attributes) {
@@ -109,6 +141,7 @@ ErrorCode CommitWrite(ShardState& state, const pb::Credentials& caller, const pb
     if (is_compaction && new_size > attributes.size()) return pb::INVALID_ARGUMENT;
   }
   if (const ErrorCode error = state.usage().CheckChange(inode, new_size); error != pb::OK) return error;
+  if (!is_compaction && !FitsResidentLimits(state, inode, request, new_size)) return pb::QUOTA_EXCEEDED;
 
   std::vector extents(request.extents().begin(), request.extents().end());
   if (request.has_relocation()) {

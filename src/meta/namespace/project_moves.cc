@@ -38,6 +38,8 @@ void CheckPreparedProjectMoves(const ShardState& state, const std::map<uint64_t,
   if (state.usage().CheckChange(before, after) == pb::OK) return;
   check_results.set_exceeds_target_project(true);
   if (!step->change_links().replaces_file()) return;
+  // The replaced file makes room only within the limit on bytes.
+  if (!state.usage().HasRoom({pb::ACCOUNT_PROJECT, project}, {.resident_bytes = before.usage.resident_bytes})) return;
   const absl::int128 excess_bytes = before.usage.bytes - state.usage().GetFreeBytes({pb::ACCOUNT_PROJECT, project});
   check_results.set_excess_bytes(static_cast<uint64_t>(std::clamp<absl::int128>(excess_bytes, 0, own_bytes)));
 }

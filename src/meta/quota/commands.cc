@@ -120,6 +120,8 @@ ErrorCode SetQuota(ShardState& state, const pb::Credentials& caller, const pb::S
   pb::Quota quota = FindQuota(state, request.account());
   if (request.has_files()) quota.mutable_limits()->set_files(request.files());
   if (request.has_bytes()) quota.mutable_limits()->set_bytes(request.bytes());
+  if (request.has_resident_bytes() && rules::kResidentBytesHaveLimits.AppliesTo(state.entry_version()))
+    quota.mutable_limits()->set_resident_bytes(request.resident_bytes());
   state.mutable_usage().PutQuota(quota);
   state.effects().changed_limits.push_back(Account::FromProto(request.account()));
   return pb::OK;

@@ -8,6 +8,12 @@ namespace {
 // After this time, a shard that has not reported to this leader counts as empty.
 constexpr Duration kFirstReportTimeout = 5s;
 
+// Without a limit on resident bytes, restores and releases must cost the other shards no log entries.
+Usage GetLimitedUsage(Usage usage, const pb::Quota& quota) {
+  if (quota.limits().resident_bytes() == 0) usage.resident_bytes = 0;
+  return usage;
+}
+
 }  // namespace
 
 void UsageAggregator::HandleEffects(const Effects& effects) {
@@ -60,7 +66,9 @@ void UsageAggregator::SetUsage(Sender& sender, const Account& account, const Usa
   if (usage == Usage()) sender.accounts.erase(account);
   const Usage total = totals_[account] += delta;
   if (total == Usage()) totals_.erase(account);
-  if (delta != Usage() && context_.GetState().usage().GetQuotas().contains(account)) RecordChange(account);
+  const auto& quotas = context_.GetState().usage().GetQuotas();
+  const auto quota = quotas.find(account);
+  if (quota != quotas.end() && GetLimitedUsage(delta, quota->second) != Usage()) RecordChange(account);
 }
 
 void UsageAggregator::RecordChange(const Account& account) {
@@ -88,7 +96,9 @@ void UsageAggregator::AddQuota(const Sender& sender, const Account& account,
   const auto original = quotas.find(account);
   if (original == quotas.end()) return;
   *quota.mutable_limits() = original->second.limits();
-  if (are_totals_complete_) (find_usage(totals_) - find_usage(sender.accounts)).CopyTo(*quota.mutable_other_usage());
+  if (are_totals_complete_)
+    GetLimitedUsage(find_usage(totals_) - find_usage(sender.accounts), original->second)
+        .CopyTo(*quota.mutable_other_usage());
 }
 
 bool UsageAggregator::HaveAllShardsApplied(uint64_t version) {

@@ -20,6 +20,7 @@ constexpr Duration kExchangeInterval = 50ms;
 
 bool IsSameQuota(const pb::Quota& stored, const pb::Quota& update) {
   return stored.limits().files() == update.limits().files() && stored.limits().bytes() == update.limits().bytes() &&
+         stored.limits().resident_bytes() == update.limits().resident_bytes() &&
          (!update.has_other_usage() ||
           Usage::FromProto(stored.other_usage()) == Usage::FromProto(update.other_usage()));
 }
@@ -84,9 +85,7 @@ pb::ExchangeUsageRequest UsageService::BuildRequest(uint64_t version) {
   for (const Account& account : accounts) {
     pb::AccountUsage& item = *request.add_accounts();
     *item.mutable_account() = account.ToProto();
-    Usage usage = usage_.GetUsage(account);
-    usage.resident_bytes = 0;  // No limit applies to them.
-    usage.CopyTo(*item.mutable_usage());
+    usage_.GetUsage(account).CopyTo(*item.mutable_usage());
   }
   return request;
 }

@@ -201,9 +201,10 @@ void ShardState::PutInode(pb::Inode& inode) {
   attributes.set_is_dirty(attributes.is_archived() && inode.hsm().archived_data_version() != attributes.data_version());
   SetUnstoredAttributes(header_, fid, inode);
   const std::shared_ptr<const pb::Inode> previous = GetSharedInode(fid);
-  if (previous && attributes.link_count() == 0 && attributes.size() > previous->attributes().size() &&
-      usage_.IsCounted(fid)) {
-    inode.set_is_charged_orphan(true);
+  if (previous && attributes.link_count() == 0 && usage_.IsCounted(fid)) {
+    const bool adds_limited_data =
+        inode.resident_bytes() > previous->resident_bytes() && usage_.GetFreeResidentBytes(attributes) != UINT64_MAX;
+    if (attributes.size() > previous->attributes().size() || adds_limited_data) inode.set_is_charged_orphan(true);
   }
   usage_.RecordChange(fid, previous ? GetCharge(*previous) : Charge(), GetCharge(inode));
   inventory_.RecordInodeChange(fid, previous ? *previous : pb::Inode::default_instance(), inode);

@@ -130,12 +130,25 @@ UsageTable::Headroom UsageTable::GetHeadroom(const Account& account) const {
   if (quota == quotas_.end()) return {};
   const pb::QuotaLimits& limits = quota->second.limits();
   const Usage used = GetUsage(account) + Usage::FromProto(quota->second.other_usage());
-  return {SubtractFromLimit(limits.files(), used.files), SubtractFromLimit(limits.bytes(), used.bytes)};
+  return {SubtractFromLimit(limits.files(), used.files), SubtractFromLimit(limits.bytes(), used.bytes),
+          SubtractFromLimit(limits.resident_bytes(), used.resident_bytes)};
+}
+
+UsageTable::Headroom UsageTable::GetHeadroom(const pb::Attributes& file) const {
+  Headroom lowest;
+  if (quotas_.empty()) return lowest;
+  Owner{file.uid(), file.gid(), file.project()}.ForEachAccount([&](const Account& account) {
+    const Headroom own = GetHeadroom(account);
+    lowest = {std::min(lowest.files, own.files), std::min(lowest.bytes, own.bytes),
+              std::min(lowest.resident_bytes, own.resident_bytes)};
+  });
+  return lowest;
 }
 
 bool UsageTable::HasRoom(const Account& account, const Usage& growth) const {
   const Headroom headroom = GetHeadroom(account);
-  return std::cmp_less_equal(growth.files, headroom.files) && growth.bytes <= headroom.bytes;
+  return std::cmp_less_equal(growth.files, headroom.files) && growth.bytes <= headroom.bytes &&
+         std::cmp_less_equal(growth.resident_bytes, headroom.resident_bytes);
 }
 
 ErrorCode UsageTable::CheckChange(const Charge& before, const Charge& after) const {
@@ -152,7 +165,7 @@ ErrorCode UsageTable::CheckChange(const pb::Inode& inode, uint64_t size, std::op
   if (quotas_.empty()) return pb::OK;
   const pb::Attributes& attributes = inode.attributes();
   // An orphan that grows is charged from then on. It has counted as a file before, so that alone is never refused.
-  Charge before = firn::GetCharge(attributes, 0, /*is_charged_orphan=*/true);
+  Charge before = firn::GetCharge(attributes, inode.resident_bytes(), /*is_charged_orphan=*/true);
   Charge after{owner.value_or(before.owner), before.usage};
   if (S_ISREG(attributes.mode())) after.usage.bytes = size;
   if (size > attributes.size()) before.usage.bytes = GetCharge(inode).usage.bytes;
@@ -161,10 +174,13 @@ ErrorCode UsageTable::CheckChange(const pb::Inode& inode, uint64_t size, std::op
 
 std::optional<uint64_t> UsageTable::GetSizeLimit(const pb::Attributes& file) const {
   if (quotas_.empty() || !S_ISREG(file.mode())) return std::nullopt;
-  uint64_t headroom = UINT64_MAX;
-  Owner{file.uid(), file.gid(), file.project()}.ForEachAccount(
-      [&](const Account& account) { headroom = std::min(headroom, GetHeadroom(account).bytes); });
-  return headroom >= UINT64_MAX - file.size() ? std::nullopt : std::optional(file.size() + headroom);
+  const Headroom headroom = GetHeadroom(file);
+  absl::uint128 limit = absl::uint128(file.size()) + headroom.bytes;
+  // Any write may fill a hole or cover released data.
+  const uint64_t resident_bytes = file.is_released() ? 0 : file.size() - file.hole_bytes();
+  const bool fits_whole_file = file.size() - resident_bytes <= headroom.resident_bytes;
+  limit = std::min(limit, absl::uint128(fits_whole_file ? resident_bytes : 0) + headroom.resident_bytes);
+  return limit >= UINT64_MAX ? std::nullopt : std::optional(static_cast<uint64_t>(limit));
 }
 
 }  // namespace firn::meta

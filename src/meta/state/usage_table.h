@@ -43,11 +43,13 @@ class UsageTable {
   void PutQuota(const pb::Quota& quota);
 
   bool HasRoom(const Account& account, const Usage& growth) const;
-  // QUOTA_EXCEEDED if the change would raise an account's files or bytes above its limit.
+  // QUOTA_EXCEEDED if the change would raise an account's usage above a limit.
   ErrorCode CheckChange(const Charge& before, const Charge& after) const;
   // The same for an inode that is to have `size`, and `owner` unless that is unset.
   ErrorCode CheckChange(const pb::Inode& inode, uint64_t size, std::optional<Owner> owner = std::nullopt) const;
-  // The size up to which a file can grow, if one of its accounts has a limit on bytes.
+  // What the accounts of `file` can still add, or UINT64_MAX without a limit.
+  uint64_t GetFreeResidentBytes(const pb::Attributes& file) const { return GetHeadroom(file).resident_bytes; }
+  // The offset below which all writes to a file fit, if one of its accounts has a limit on bytes or resident bytes.
   std::optional<uint64_t> GetSizeLimit(const pb::Attributes& file) const;
   uint64_t GetFreeBytes(const Account& account) const { return GetHeadroom(account).bytes; }
 
@@ -56,9 +58,11 @@ class UsageTable {
   struct Headroom {
     uint64_t files = UINT64_MAX;
     uint64_t bytes = UINT64_MAX;
+    uint64_t resident_bytes = UINT64_MAX;
   };
 
   Headroom GetHeadroom(const Account& account) const;
+  Headroom GetHeadroom(const pb::Attributes& file) const;
   // Updates the mirror, and returns the owner's new total.
   Usage AddToMirror(const Owner& owner, const Usage& delta);
   void AddUsage(const Owner& owner, const Usage& delta);
