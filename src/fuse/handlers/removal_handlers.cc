@@ -67,8 +67,11 @@ Task<> RemovalHandlers::Apply(Request& request, Change change, absl::FunctionRef
   if (status.code() == pb::ENTRY_CHANGED && attempt.may_be_last && change.source && is_known_directory)
     status = co_await RenameOverChangedDirectory(request, attempt, deadline, send_mutation);
   if (status.code() == pb::ENTRY_CHANGED) co_return RequestRetry(request, std::move(change));
-  if (status.ok() && change.source) nodes_.RecordRename(moved_node, *change.source, change.removed);
-  if (status.ok() && change.source) kernel_cache_.RecordOwnChange(*change.source, find_lookup(*change.source).fid);
+  if (status.ok() && change.source) {
+    nodes_.RecordRename(moved_node, *change.source, change.removed);
+    kernel_cache_.RecordOwnChange(*change.source, find_lookup(*change.source).fid);
+    kernel_cache_.RecordOwnMove(*change.source, change.removed);
+  }
   if (status.ok() && nodes_.IsKnown(removed.node))
     kernel_cache_.RecordOwnChange(change.removed, nodes_.GetFid(removed.node));
   if (status.ok() && !change.source) nodes_.RecordRemoval(change.removed);

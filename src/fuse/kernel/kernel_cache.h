@@ -129,6 +129,8 @@ class KernelCache final : public CacheObserver {
   void EraseGrantedName(Fid fid) { granted_names_.Erase(fid); }
   // This mount has changed `name` with its directory locked, so no running rename has taken that name from the cache.
   void RecordOwnChange(const EntryKey& name, Fid fid);
+  // Precedes the reply to a rename. A thread without CPU may start the timeout of the dentry that the kernel moves.
+  void RecordOwnMove(const EntryKey& source, const EntryKey& target);
   // False if no running rename has taken a name in `directory` from the cache, because the directory's lock was free.
   Task<bool> MayBeLocked(Node directory) {
     co_return !co_await notifier_.ProbeInodeLock(directory, GetNow() + kLeaseMargin);
@@ -283,6 +285,7 @@ class KernelCache final : public CacheObserver {
   Function<TimePoint(Fid)> get_permissions_expiry_;
   absl::flat_hash_set<Fid> renewed_directories_;
   std::weak_ptr<Reply> last_reply_;
+  std::list<Reply*> awaited_replies_;  // Those whose threads FollowReply is inspecting.
   Submounts submounts_;
   TimePoint next_sweep_time_;
   std::optional<TimePoint> first_unchecked_time_;  // Replies with earlier grants are known to have been written.

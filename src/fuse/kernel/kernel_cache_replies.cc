@@ -26,6 +26,8 @@ std::shared_ptr<KernelCache::Reply> KernelCache::GetReply(const CallRecord& call
 Task<> KernelCache::FollowReply(std::shared_ptr<Reply> reply) {
   co_await reply->is_awaited.TakeUntil(reply->time + kFirstCheckDelay);
   if (!reply->HasNextRequest()) {
+    const auto position = awaited_replies_.insert(awaited_replies_.end(), reply.get());
+    const absl::Cleanup end_wait = [&] { awaited_replies_.erase(position); };
     TaskScope name_checker;
     name_checker.Spawn(CheckNames(*reply));
     co_await WaitUntilEntryIsProcessed(reply->call->GetThread(), [&reply] { return reply->HasNextRequest(); });
@@ -43,6 +45,20 @@ Task<> KernelCache::FollowReply(std::shared_ptr<Reply> reply) {
     notifier_.InvalidateAttributes(name.fid);
   }
   reply->is_processed.Set(true);
+}
+
+void KernelCache::RecordOwnMove(const EntryKey& source, const EntryKey& target) {
+  for (Reply* reply : awaited_replies_) {
+    const auto name = std::ranges::find(reply->names, source, &Reply::Name::key);
+    if (name != reply->names.end()) reply->names.push_back({target, name->fid, name->timeout});
+  }
+  // Only a reply that was processed late, during the rename, leaves the source cached.
+  if (!IsCached(source)) return;
+  const Grant grant = entries_.at(source);
+  Entry& entry = entries_[target];
+  entry.reply_time = std::max(entry.reply_time, grant.reply_time);
+  entry.expiry = std::max(entry.expiry, grant.expiry);
+  tasks_.Spawn(InvalidateEntry(target));
 }
 
 Task<> KernelCache::CheckNames(const Reply& reply) {

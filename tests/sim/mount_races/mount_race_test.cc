@@ -248,6 +248,35 @@ TEST(MoveRaceTest, LateLookupOfTheFormerNameDoesNotMoveTheDentryBack) {
 }
 
 // One mount has a file of one page open, and has written to it before.
+// The starved thread starts the dentry's timeout during or after the rename, which takes that timeout to the new name.
+TEST(MoveRaceTest, LateLookupOfTheSourceDoesNotCacheTheTarget) {
+  Cluster& cluster = Cluster::Get();
+  World& world = cluster.world;
+  Thread starved(cluster.GetMount(false));
+  Thread renamer(cluster.GetMount(false));
+  Thread other(cluster.GetOtherMount());
+  for (const Duration renamer_delay : {0ms, 10ms, 20ms}) {
+    for (size_t delayed_step = 0, step_count = 1; step_count > delayed_step; ++delayed_step) {
+      const std::string directory = fmt::format("late{}", ++cluster.name_count);
+      const std::string source = directory + "/x";
+      const std::string target = directory + "/y";
+      for (const std::string& path : {directory, source}) ASSERT_EQ(renamer.Create(path, S_IFDIR), 0);
+      world.RunFor(kLongDelay);
+      step_count = 0;
+      starved.thread.draw_delay = [&] { return step_count++ == delayed_step ? 400ms : 0ms; };
+      const auto stat_result = world.Start(starved.model.Stat(starved.thread, source, starved.status));
+      world.RunFor(150ms);
+      renamer.thread.draw_delay = [renamer_delay] { return renamer_delay; };
+      ASSERT_EQ(renamer.Rename(source, target), 0);
+      renamer.thread.draw_delay = nullptr;
+      ASSERT_TRUE(world.RunUntil([&] { return stat_result->has_value(); }));
+      starved.thread.draw_delay = nullptr;
+      ASSERT_EQ(other.Rename(target, directory + "/z"), 0);
+      EXPECT_EQ(renamer.Stat(target), ENOENT) << "step " << delayed_step << ", " << ToMilliseconds(renamer_delay);
+    }
+  }
+}
+
 class RefillRaceTest : public testing::Test {
  protected:
   void SetUp() override {
