@@ -5,7 +5,7 @@ A model that wrote none of the code made these runs on one machine with 32 cores
 
 ## The reproducers of earlier bugs
 
-Independent testers have left 187 scripts outside this repository, each of which showed a bug in an earlier version. At 389a1f61, 177 pass.
+Models that tested Firn independently have left 187 scripts outside this repository, each of which showed a bug in an earlier version. At 389a1f61, 177 pass.
 One of the other ten was a new fault.
 
 | Script | Load average | Result | Cause |

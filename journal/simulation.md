@@ -192,7 +192,7 @@ Each fix shifts the traces, so each run was close to a new sample, and the first
 | Commit | Failed | Cause | Change |
 | --- | --- | --- | --- |
 | 78ecc8b | 7024419 | After each slow answer of the leader, the client tried the isolated node. Its acknowledgements went there too, which made the next answer slow | The router takes the replica that has failed least recently. The first version counted only timeouts; a second reader found that it could skip the leader forever |
-| 78ecc8b | 7085735 | Appends filled the fast tier | The workload truncates a file that has grown by a tenth of the capacity. The second reader doubts this: 207 of the 384 KB in use are not accounted for, and releasing them would have made room. Replayed below |
+| 78ecc8b | 7085735 | Appends filled the fast tier | The workload truncates a file that has grown by a tenth of the capacity. A second model doubts this: 207 of the 384 KB in use are not accounted for, and releasing them would have made room. Replayed below |
 | 51e79a4 | 7013004 | The full-disk fault shrinks the disk, and 3.5 s after its end the shards still refused restores, apparently by that size | The run waits two capacity reports before its final reads. Second reading below |
 | b391415 | 7019018, 7051400 | An archive completed with a copy on a draining node after that node's evacuation. When the other node was wiped, nobody asked the drained one, and the copy was never rebuilt (read from the first seed's trace; the second has the same log lines) | Repairs ask drained nodes last |
 | bc7e670 | None of 100,008 | | |

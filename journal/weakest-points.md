@@ -1,7 +1,8 @@
 # Where the system stands
 
-2027-01-10. The README's known issues list each open fault that has a test. Each `bugs/*.md` here has one fix. The figures in
-`docs/performance.md` are from 0.2.0 except for the main job, and `audit.md` has every audit run.
+2027-01-10. The README's known issues list each open fault that has a test. Each `bugs/*.md` here has one fix. `docs/performance.md`
+and `docs/scale.md` say which of their figures are from earlier versions. [audit.md](audit.md) has every audit run, and
+[final-runs.md](final-runs.md) and [final-check.md](final-check.md) the other last runs of 0.4.0, which preceded classes and resident quotas.
 
 ## Faults without a test
 
@@ -62,5 +63,5 @@ All are from reading, unless the row says otherwise.
 3. **The 30 s bound behind a busy file rests on `/proc`.** A probe measures each lock's queue, but only a search of the threads tells a waiter
    from a writer; see `lock-queues.md`.
 
-The main job is far from its goal; `docs/performance.md` has the figures. The simulator runs no backup, fills no quota or disk under its clients, and its
+The main job is far from its goal; `docs/performance.md` has the figures. `firn_sim` runs no backup and no class, fills no quota or disk under its clients, and its
 files are too small for the background cleanup of layouts. The archive has never met real tape or a real cloud.

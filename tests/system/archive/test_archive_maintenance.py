@@ -9,17 +9,13 @@ import pytest
 from support.archive_nodes import locate_copy, run_node_command
 from support.files import KIB, list_regular_files, write_file
 from support.manifest import format_manifest, run_import, write_volumes
-from support.marks import expect_failure, requires_root
+from support.marks import requires_root
 from support.recovery import run_operator_command
 from support.waiting import call_within, wait_until
 
 FILE_SIZE = 100 * KIB
 
 pytestmark = [requires_root, pytest.mark.cluster_options(shards=1, meta_threads=1, movers=1, mounts=1)]
-
-
-def parametrize_trigger(name, bug):
-    return pytest.mark.parametrize(name, [False, pytest.param(True, marks=expect_failure(bug, raises=AssertionError))])
 
 
 def truncate_copies(cluster, content):
