@@ -86,3 +86,25 @@ Expiry deleted 3,800 files a second, far fewer than the walk reads. The probable
 A dry run costs 3 to 4 times the CPU time of `find`, and reads the ancestors again for each page with a due file. The main job beside a walk or an expiry was not timed.
 
 The first version paused after each walk for as long as it had taken. The first walk passed 245,000 files just before they were due, spent 202 s on the others, and then left them for another 202 s. That pause now follows only a walk that has deleted nothing.
+
+## An independent test
+
+A tester that wrote none of this code read it, and then tried these cases on real mounts, with periods of 1 to 15 s. Clock steps and an upgrade from an older program were not tried.
+
+| Case | Result |
+| --- | --- |
+| Executed, locked, open for appending, or reread from another mount's cache; also across a mount's restart | Kept |
+| Open while its mount was paused for 38 s, all metadata nodes were paused, all were restarted beside the paused mount, or a backup was restored | Kept |
+| Staged, pinned or flagged, also if empty, sparse or truncated | Kept. A staged file went within 1 s of the request's end |
+| Linked into a split directory that has its own class | Kept |
+| 25 directories moved into or within the tree | Their files went a whole period later |
+| Held by `O_PATH`, or below a directory that was renamed within its parent | Deleted. The manual had promised otherwise, and was corrected |
+| An exempt directory is removed and undeleted | It loses its class, and its files expire. Now in the manual |
+| `unapply`, `set` or a nested `apply` during the expiry of 8,000 files | No deletion after the command returned. The dry runs had listed all 8,000 |
+| Three killed and three paused leaders during expiries, opens and directory moves | No unexpected error, and no call took over 1.4 s. `fsck` passed and the usage was right |
+| 40,000 files with `--no-archive` | Files outside, and those moved or linked out, were archived at most about 1 s late |
+| A `--no-archive` tree fills the fast tier | All writes and restores fail at once with `ENOSPC`. The manual now asks for a quota |
+| `--delete-unused-after 6M` | It meant six minutes, and is now refused |
+
+It also found three faults of [resident quotas](quotas.md#limits-on-resident-bytes), and a fourth in the fix of the first. That fix gave large appends a higher limit, which the mount then used for writes into holes too.
+Those were acknowledged, and failed only at `close`. The mount now keeps the lower limit for a sparse or released file.

@@ -174,11 +174,18 @@ Task<Status> OpenHandle::Write(std::optional<uint64_t> offset, std::string_view 
 
 Task<Status> OpenHandle::CheckAppendQuota(uint64_t length, TimePoint deadline) {
   FIRN_CO_RETURN_IF_ERROR(co_await file_->writer.Flush(deadline, /*holds_lock=*/true));
+  SessionHandles& handles = file_->session.GetHandles();
+  const uint64_t previous_limit = handles.GetQuotaSizeLimit(file_->fid);
   Result<pb::Attributes> attributes =
       co_await file_->registration.Register(Caller(), /*access_bits=*/0, pb::WRITE_NONE, deadline);
   if (!attributes.ok()) co_return Status();  // The commit decides.
+  const bool is_fully_resident = attributes->hole_bytes() == 0 && !attributes->is_released();
   file_->writer.ApplyUncommittedWrites(*attributes);
-  co_return file_->writer.MayExceedQuota(std::nullopt, length) ? Status(pb::QUOTA_EXCEEDED) : Status();
+  const bool exceeds_quota = file_->writer.MayExceedQuota(std::nullopt, length);
+  // The limit in that response is for appends. It is too high for a write into a hole or over released data.
+  if (!is_fully_resident)
+    handles.SetQuotaSizeLimit(file_->fid, std::min(previous_limit, handles.GetQuotaSizeLimit(file_->fid)));
+  co_return exceeds_quota ? Status(pb::QUOTA_EXCEEDED) : Status();
 }
 
 // Slow uploads are no outage, but the caller holds the inode's lock.

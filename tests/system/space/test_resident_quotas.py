@@ -1,7 +1,10 @@
 """Limits on resident bytes, through the mount. See docs/operators/policies.md."""
 
+import contextlib
 import errno
 import os
+
+import pytest
 
 from support.errors import raises_errno
 from support.files import MIB, write_file
@@ -105,3 +108,18 @@ def test_overwrite_of_many_extents_fits_a_full_account(shared_cluster, directory
             file.write(block)
             os.fsync(file.fileno())
         assert os.pwrite(file.fileno(), 40 * block, 0) == 40 * len(block)
+
+
+@pytest.mark.parametrize("append_size", [2 * MIB, 8 * MIB])
+def test_write_into_a_hole_fails_at_the_limit_after_a_large_append(shared_cluster, directory, append_size):
+    limit = 4 * MIB
+    path = directory / "sparse"
+    limit_project(shared_cluster, directory, "--resident-bytes", limit)
+    with path.open("wb", buffering=0) as file, path.open("ab", buffering=0) as appender:
+        file.truncate(100 * MIB)
+        with raises_errno(errno.EDQUOT) if append_size > limit else contextlib.nullcontext():
+            appender.write(b"x" * append_size)
+        with raises_errno(errno.EDQUOT):
+            for _ in range(32):
+                file.write(b"x" * (MIB // 4))
+    assert path.read_bytes().count(b"x") == limit
