@@ -1,5 +1,6 @@
 """Writes a cluster's configuration, and starts and stops the servers and mounts of one host."""
 
+import contextlib
 import json
 import os
 import select
@@ -14,6 +15,15 @@ from pathlib import Path
 ROLES = ("meta", "data", "archive", "mover")
 READY_TIMEOUT_SECONDS = 120
 STOP_TIMEOUT_SECONDS = 60
+
+
+def read_start_ticks(pid: int) -> int | None:
+    """Tells a process from a later one with the same pid. Returns None if it has exited."""
+    try:
+        fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    except OSError:
+        return None
+    return None if fields[0] == "Z" else int(fields[19])
 
 
 @dataclass(frozen=True)
@@ -37,7 +47,8 @@ class Host:
             )
         os.close(write_descriptor)
         temporary_path = self.output_directory / f"{name}.tmp"
-        temporary_path.write_text(json.dumps({"pid": process.pid, "metrics_address": metrics_address}))
+        record = {"pid": process.pid, "start_ticks": read_start_ticks(process.pid), "metrics_address": metrics_address}
+        temporary_path.write_text(json.dumps(record))
         temporary_path.rename(self.output_directory / "processes" / name)
         return read_descriptor
 
@@ -78,12 +89,8 @@ def read_process_records(output_directory: Path) -> dict[str, tuple[int, str | N
     """Returns the pid and metrics address of each running process that Host.spawn has started, by name."""
     records = {}
     for path in output_directory.glob("processes/*"):
-        try:
-            record = json.loads(path.read_text())
-            arguments = Path(f"/proc/{record['pid']}/cmdline").read_bytes().split(b"\0")
-        except OSError:
-            continue
-        if b"--ready-fd" in arguments:
+        record = json.loads(path.read_text())
+        if record["start_ticks"] is not None and read_start_ticks(record["pid"]) == record["start_ticks"]:
             records[path.name] = (record["pid"], record["metrics_address"])
     return records
 
@@ -123,7 +130,8 @@ def stop_processes(output_directory: Path, name_prefix: str) -> None:
         return [pid for name, (pid, _) in records.items() if name.startswith(name_prefix)]
 
     for pid in list_pids():
-        os.kill(pid, signal.SIGTERM)
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, signal.SIGTERM)
     deadline = time.monotonic() + STOP_TIMEOUT_SECONDS
     while pids := list_pids():
         if time.monotonic() > deadline:

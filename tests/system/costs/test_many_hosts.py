@@ -90,3 +90,13 @@ def test_run_with_restore_and_bursts_is_merged_into_one_report(binary_directory,
     print(report.stdout)
     for phase in ("start of mounts", "dataset", "load at 100/s", "verification", "unaligned-write burst of 4"):
         assert f"| {phase} |" in report.stdout
+
+
+def test_stop_spares_a_process_that_has_reused_a_recorded_pid(tmp_path):
+    with subprocess.Popen([sys.executable, "-c", "input()", "--ready-fd"], stdin=subprocess.PIPE) as process:
+        (tmp_path / "processes").mkdir()
+        record = {"pid": process.pid, "start_ticks": 0, "metrics_address": None}
+        (tmp_path / "processes/meta-0").write_text(json.dumps(record))
+        subprocess.run([sys.executable, HOST_SCRIPT, "--output", tmp_path, "stop", "meta"], check=True)
+        process.communicate(b"\n")
+    assert process.returncode == 0
