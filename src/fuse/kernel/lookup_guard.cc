@@ -76,8 +76,10 @@ Task<LookupGuard::Reply> LookupGuard::ChooseReply(CallRecord& call, EntryKey key
   // In these cases the kernel would give EEXIST, EISDIR or ENOTDIR without a request.
   if (system_call.IsRenameNoReplace() || (system_call.IsRename() && may_have_other_type)) {
     const Reply reply = has_lost_source ? co_await ChooseReplyForExistingTarget(call, key, fid) : Reply::kResult;
-    // The retry ends here, and the thread's next rename may swap these names.
-    if (reply == Reply::kResult && action == RenameLoopGuard::Action::kNone && source.fid != 0 &&
+    // The retry ends here, and the thread's next rename may swap these names. But the kernel repeats a lookup that
+    // replaces its dentry, and with equal names that repeat looks like the first lookup of such a rename.
+    const bool is_repeated = source.key.second == key.second && HasOtherDentry(key, fid);
+    if (reply == Reply::kResult && action == RenameLoopGuard::Action::kNone && source.fid != 0 && !is_repeated &&
         call.IsRetryOfRemoval(key) && call.IsRetryOfSource(source.key)) {
       call.RecordRefusedRetry();
       call.ExcludeSource(source.fid);
@@ -189,10 +191,14 @@ Task<LookupGuard::Reply> LookupGuard::ChooseReplyForExistingTarget(CallRecord& c
   co_return Reply::kStale;
 }
 
+bool LookupGuard::HasOtherDentry(const EntryKey& key, Fid fid) const {
+  return std::ranges::any_of(nodes_.FindNodes(key),
+                             [&](Node node) { return nodes_.IsHashed(node) && nodes_.GetFid(node) != fid; });
+}
+
 Task<bool> LookupGuard::HasMountAtOrBelow(const EntryKey& key, Fid fid) {
-  const auto is_replaced = [&](Node node) { return nodes_.IsHashed(node) && nodes_.GetFid(node) != fid; };
   const std::optional<std::filesystem::path> parent = nodes_.FindPath(key.first);
-  if (!parent || std::ranges::any_of(nodes_.FindNodes(key), is_replaced)) co_return false;
+  if (!parent || HasOtherDentry(key, fid)) co_return false;
   co_return co_await submounts_.IsAtOrBelow((*parent / key.second).lexically_normal());
 }
 

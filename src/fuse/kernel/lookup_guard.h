@@ -52,6 +52,8 @@ class LookupGuard {
   Task<Reply> ChooseReplyForExistingTarget(CallRecord& call, const EntryKey& key, Fid fid);
   // False if that is unknown, or if the kernel's dentry of `key` is that of another directory than `fid`.
   Task<bool> HasMountAtOrBelow(const EntryKey& key, Fid fid);
+  // Whether the kernel has `key` in its cache, with another inode than `fid`.
+  bool HasOtherDentry(const EntryKey& key, Fid fid) const;
   Task<bool> NeedsDirectoryPlaceholder(CallRecord& call, const EntryKey& key, Fid fid, RenameLoopGuard::Action action);
   // Whether the directory `fid` is known to have entries. The retry of a rename to `key` can then fail with ENOTEMPTY.
   Task<bool> CheckTargetHasEntries(CallRecord& call, const EntryKey& key, Fid fid);
