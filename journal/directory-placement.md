@@ -35,3 +35,11 @@ With 64 processes, unlink became 2.5 times as fast and stat 1.5 times (`throughp
 - A shell loop looks like a parallel job. 200 `mkdir` commands took 1.84 s (1.62 to 1.84) instead of 1.42 (1.40 to 1.51), and
   199 `mv` commands between those directories 2.23 s (2.04 to 2.37) instead of 1.73 (1.71 to 1.92), on a loaded machine.
 - Each mount's first directory stays, so a job with one rank on each machine gains nothing.
+
+## Depths that a prefetch hid
+
+2027-01-10. The main job's tree has 16 directories at depth 3, yet one of 12 shards got up to 45% of the files. Since [path-walks.md](path-walks.md), a mount fetches the
+directories of a path in one request, and its lookups hit the cache. Only lookups and listings recorded depths, so a directory at depth 2 counted as deep, and kept its children.
+
+The prefetch now records them too. The fullest shard had 19 to 23% of the files in three trees, instead of 27 to 45%. That is what 16 subtrees on 12 shards give.
+Existing directories stay where they are. The test is `TopLevelsAreSpreadAfterAPrefetchOfTheirPath`.

@@ -99,6 +99,20 @@ TEST_F(NamespaceTest, TopLevelsAreSpreadAndDeepDirectoriesMostlyStay) {
   EXPECT_LE(count_moved(Run(first_, first_->LookupPath(root_, "0/0/0"))->attributes.fid()), 5);
 }
 
+// A mount fetches the directories of a path in one request, and its lookups then hit the cache.
+TEST_F(NamespaceTest, TopLevelsAreSpreadAfterAPrefetchOfTheirPath) {
+  const Fid top = CreateDirectory(second_, "a", kFirstShard);
+  const Fid parent = Run(second_, second_->CreateDirectory(root_, top, "b", 0755, kFirstShard))->fid();
+  const std::vector<std::string> names = {"a", "b"};
+  Run(first_, first_->PrefetchPath(kRootFid, names, kNoDeadline));
+  int moved_count = 0;
+  for (int index = 0; index < 40; ++index) {
+    const Fid fid = Run(first_, first_->CreateDirectory(root_, parent, std::to_string(index), 0755))->fid();
+    moved_count += GetShard(fid) != GetShard(parent);
+  }
+  EXPECT_EQ(moved_count, 20);
+}
+
 TEST_F(NamespaceTest, DeepSiblingsOfDifferentThreadsAreSpread) {
   Fid parent = kRootFid;
   for (int depth = 0; depth < 5; ++depth)
