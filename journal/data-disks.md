@@ -140,3 +140,8 @@ A node writes each chunk to the disk that is emptiest for its size, unless that 
 | 5,000 | 500 | 1.017 | 48 KB | 6 ms |
 
 `meta_test --gtest_filter='SiteTest.*'` prints these. The map's size is without metadata nodes and shards.
+
+## No `disk0` by default
+
+`firn cluster up` without `--data-disks` keeps the chunks in the data directory itself, which is then the node's one disk. Making `disk0` the default was rejected: a node without `disks` in
+`firn.toml` has this layout too, as has every cluster below level 7, and the tests that damage segments and the audit's check for leaks read `data_dir/segments`. The help no longer shows a default of 1.

@@ -155,10 +155,12 @@ void UpOptions::AddTo(CLI::App& command) {
         ->check(MakeRangeValidator(option.min_count, kMaxProcessCount))
         ->default_str(std::to_string(option.default_count));
   }
-  command.add_option("--data-disks", disk_count_, "Disks of each data node, at its data_dir/disk0 and following")
+  command
+      .add_option(
+          "--data-disks", disk_count_,
+          "Disks of each data node, at its data_dir/disk0 and following. Without this option, data_dir is the one disk")
       ->transform(RemoveLeadingZeros)
-      ->check(MakeRangeValidator(1, kMaxDiskCount))
-      ->default_str("1");
+      ->check(MakeRangeValidator(1, kMaxDiskCount));
   AddCount(command, "--shards", &ClusterConfig::shard_count, "Metadata shards");
   command.add_option("--meta-replicas", meta_replica_count_, "Voters of each shard and of the cluster map: 3 or 5")
       ->transform(RemoveLeadingZeros)
