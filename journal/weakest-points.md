@@ -10,7 +10,7 @@ All are from reading, unless the row says otherwise.
 
 | Effect | Where |
 | --- | --- |
-| Observed with [3,000 mounts](main-job-3000-mounts.md): appends and unaligned writes to one file give `ETIMEDOUT` without a fault. | `mutation_service.cc` |
+| Observed with [3,000 mounts](main-job-3000-mounts.md): on client hosts with 50 to 62% steal time, calls took up to 30 s and gave `EAGAIN`. One read gave `ETIMEDOUT` after a burst of writes. Appends to one file timed out in two earlier runs, but not in eight later ones. | `session.cc`, `reply_preparer.cc` |
 | Observed in 2 of 6,000 seeds of `firn_mount_sim`, and not analysed: a `rename` gave `ESTALE` while other mounts changed both names (seed 4052495, without options) | `removal_handlers.cc` |
 | `firn find --unused-for` follows the atime and the mtime, so it lists a file that was only read through a mapping for the whole period, and a fresh copy by `cp -p` | `docs/users/using-firn.md` |
 | The change log orders two shards' records by their clocks, and has no record of a cross-shard change that was planned before `register` enabled it. It has not run on a full metadata disk | `change-log.md` |
@@ -52,7 +52,7 @@ All are from reading, unless the row says otherwise.
 | A restore reserves only the released bytes but stores each chunk that has one, so really full data disks can refuse it. A reader can wait two claim timeouts too long behind a bulk sweep | `hsm-scheduling.md` |
 | A file that an earlier version stored with over 32 names can leave its project until the review has run. fsck does not compare projects | `bugs/hard-links-project-usage.md` |
 | A killed sole writer delays each open for writing by 2 s | |
-| A client machine with half of the bandwidth that it needs had failed calls (observed on 0.2.0) | `docs/scale.md` |
+| A client machine with half of the bandwidth that it needs had failed calls (observed on 0.2.0) | `scale-measurements.md` |
 
 ## The three weakest points
 

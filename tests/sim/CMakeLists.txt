@@ -32,7 +32,7 @@ if(NOT FIRN_SANITIZER)
   add_test(NAME mount_sim_split_seeds COMMAND firn_mount_sim --split --seed 1 --count 60 --jobs 8)
   add_test(NAME mount_sim_takeover_seeds COMMAND firn_mount_sim --takeovers --seed 1 --count 60 --jobs 8)
 
-  foreach(name mount_race_test inode_collector_test reply_cache_test)
+  foreach(name mount_race_test inode_collector_test many_writers_test reply_cache_test)
     add_executable(${name} mount_races/${name}.cc mount/simulated_mount.cc)
     target_link_libraries(${name} firn_kernel_model firn_fuse firn_meta firn_data GTest::gmock_main)
     add_test(NAME ${name} COMMAND ${name})

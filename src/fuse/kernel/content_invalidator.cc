@@ -83,7 +83,7 @@ Task<pb::PageState> ContentInvalidator::WaitForContent(Fid fid) {
     // An earlier FollowVersion may have timed out behind another update.
     if (file.IsSizeOutdated() && !file.IsUpdating() && raise.GetTaskCount() == 0)
       raise.Spawn(updater_.FollowVersion(fid, file.announced_version, /*drops_stale_pages=*/false));
-    co_await Sleep(ResizeCall::kPollInterval);
+    co_await Sleep(std::max<Duration>(ResizeCall::kPollInterval, (GetNow() - start_time) / 4));
   }
   co_return UpdatePageState(fid);
 }

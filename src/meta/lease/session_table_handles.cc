@@ -266,13 +266,12 @@ std::optional<TimePoint> SessionTable::CheckReservations(uint64_t session_id, Fi
   const HandleTable::WriteReservation own = handles_.GetWriteReservation(session_id, fid);
   if (own.number != 0 && (own.number != change.number || own.end == UINT64_MAX)) return std::nullopt;
   const TimePoint now = GetNow();
-  for (const uint64_t holder_id : handles_.GetReservationHolders(fid)) {
-    const HandleTable::WriteReservation held = handles_.GetWriteReservation(holder_id, fid);
-    if (held.number == 0 || holder_id == session_id || held.end <= change.begin || change.end <= held.begin) continue;
+  for (const auto& [holder_id, number] : handles_.FindOverlappingWrites(fid, change)) {
+    if (holder_id == session_id) continue;
     const Session* holder = FindSession(holder_id);
     if (holder != nullptr && now < start_time + kRecallTimeout && !holder->IsSilentSince(now - kWriteModeDuration))
       return now + kQueryInterval;
-    handles_.InterruptWrite(holder_id, fid, held.number);
+    handles_.InterruptWrite(holder_id, fid, number);
     handles_.ExpectUnreservedPart(holder_id, fid, now + GetSessionTimeout());
   }
   return std::nullopt;

@@ -1,9 +1,9 @@
 #pragma once
 
 #include <map>
-#include <set>
 #include <utility>
 
+#include "meta/lease/outdated_page_waiter.h"
 #include "meta/namespace/plan.h"
 #include "meta/server/import_guard.h"
 #include "meta/server/pending_targets.h"
@@ -35,7 +35,6 @@ class MutationService {
   Result<std::optional<TimePoint>> CheckTruncationByPath(const pb::MutateCommand& command, TimePoint start_time);
   void RecordAppendAsRead(uint64_t session_id, Fid fid);
   Task<Result<LeaderCore::Applied>> ExecuteWritePart(pb::Command& command, uint32_t age_ms);
-  Task<> WaitForOutdatedPages(uint64_t session_id, Fid fid, bool is_extension, TimePoint deadline);
   Task<Result<LeaderCore::Applied>> ReplaceAnyTarget(pb::Command& command, uint32_t age_ms);
   Task<Result<LeaderCore::Applied>> Execute(pb::Command& command, uint32_t age_ms);
   Task<Result<LeaderCore::Applied>> RunTransaction(pb::Command& command, const pb::MoveTicket& ticket);
@@ -58,10 +57,7 @@ class MutationService {
   RemovalPrecheck removals_{core_};
   SharedTransactions shared_transactions_{core_};
   bool is_disk_accepting_inline_data_ = false;
-  // The file and the session of each change that waits in RecallAndExecute, and in WaitForOutdatedPages.
-  std::multiset<std::pair<Fid, uint64_t>> blocked_changes_;
-  std::multiset<std::pair<Fid, uint64_t>> delayed_replies_;  // Without the extensions.
-  std::multiset<std::pair<Fid, uint64_t>> delayed_extensions_;
+  OutdatedPageWaiter outdated_pages_{core_.GetSessions()};
   TaskScope tasks_;
 };
 

@@ -151,6 +151,16 @@ TEST_F(SplitWriteTest, RestOfAWriteIsRefusedAfterTheOverlappingChangeIsMerged) {
   EXPECT_EQ(ReadFile(second_, fid_).substr(0, 2), "bb");
 }
 
+// An expected failure, which README.md lists: no other client has changed the bytes, so the rest should be accepted.
+// The new leader has only the file's history to show that, which merges ranges after 2,048 changes or 5 s.
+TEST_F(SplitWriteTest, RestIsRefusedAfterAFailoverAndManyOtherWrites) {
+  EXPECT_OK(Run(first_, first_->Write(first_handle_, 1, "a", kPart)));
+  GetLeader(GetShard(fid_)).Pause();
+  for (uint64_t offset = 0; offset < uint64_t{3} * 2100; offset += 3)
+    EXPECT_OK(Run(second_, second_->Write(second_handle_, offset, "b", kLastPart)));
+  EXPECT_EQ(Run(first_, first_->Write(first_handle_, 2, "a", kLastPart)).code(), pb::STALE);
+}
+
 TEST_F(SplitWriteTest, WriteSucceedsAfterASessionExpiryAndAFailover) {
   first_.process->Pause();
   world_.RunFor(35s);

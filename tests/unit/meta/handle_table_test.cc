@@ -1,9 +1,13 @@
 #include "meta/lease/handle_table.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 namespace firn::meta {
 namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::Pair;
 
 constexpr uint64_t kSessionId = 1;
 constexpr uint64_t kOtherSessionId = 2;
@@ -48,10 +52,22 @@ TEST(HandleTableTest, ChangeVisitsNoneOfThePlainWritersOfASharedFile) {
     handles.ExtendWrite(session_id, kRootFid, {.number = 1});
     if (session_id != kOtherSessionId) handles.EndWrite(session_id, kRootFid, 1);
   }
-  EXPECT_EQ(handles.GetReservationHolders(kRootFid), std::vector{kOtherSessionId});
+  EXPECT_THAT(handles.FindOverlappingWrites(kRootFid, {}), ElementsAre(Pair(kOtherSessionId, 1)));
   handles.VisitPageHolders(kSessionId, kRootFid, 1, [](const HandleTable::PageHolder&) { ADD_FAILURE(); });
   handles.CloseAll(kOtherSessionId);
-  EXPECT_TRUE(handles.GetReservationHolders(kRootFid).empty());
+  EXPECT_THAT(handles.FindOverlappingWrites(kRootFid, {}), IsEmpty());
+}
+
+TEST(HandleTableTest, ReservationOverlapsOnlyTheRangeOfItsParts) {
+  HandleTable handles;
+  handles.Open(kSessionId, kRootFid, 1, pb::WRITE_SHARED);
+  handles.ExtendWrite(kSessionId, kRootFid, {.number = 7, .begin = 10, .end = 20});
+  handles.ExtendWrite(kSessionId, kRootFid, {.number = 7, .begin = 20, .end = 30});
+  EXPECT_THAT(handles.FindOverlappingWrites(kRootFid, {.begin = 0, .end = 10}), IsEmpty());
+  EXPECT_THAT(handles.FindOverlappingWrites(kRootFid, {.begin = 29, .end = 40}), ElementsAre(Pair(kSessionId, 7)));
+  EXPECT_THAT(handles.FindOverlappingWrites(kRootFid, {.begin = 30, .end = 40}), IsEmpty());
+  handles.InterruptWrite(kSessionId, kRootFid, 7);
+  EXPECT_THAT(handles.FindOverlappingWrites(kRootFid, {}), IsEmpty());
 }
 
 }  // namespace
