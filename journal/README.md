@@ -106,7 +106,7 @@ the code of its date, and the [manual](../docs/README.md) describes the present.
 - [File I/O in the client](client-file-io.md): the write buffer is a log, not a block cache.
 - [Unknown append flags](append-flag.md): a second writer's open recalls the first, so no append replaces data.
 - [Uncommitted buffers](recall-timeouts.md): a call that goes on without a buffer leaves a record, which the writer's `close` reports.
-- [Thousands of writers](thousands-of-writers.md): commits skip plain writers' handles, and share revocations.
+- [Thousands of writers](thousands-of-writers.md): commits skip other writers' handles, and share revocations and queries.
 - [io_uring](io-uring.md): on a kernel that loses the file position, the affected requests are refused.
 - [FUSE opcodes](fuse-opcodes.md): the mount answers each opcode that it does not implement with `ENOSYS`.
 - [FIFOs and sockets](special-files.md): their modes are enforced although no `OPEN` reaches the mount.
@@ -142,6 +142,7 @@ the code of its date, and the [manual](../docs/README.md) describes the present.
 
 - [What grew with the namespace](scale.md): 1.5 billion files and 3,000 library clients.
 - [The transport](transport.md): a client has one connection to each node, and busy ones get direct connections.
+- [The figures at that size](scale-measurements.md), with failovers, slow nodes and an extrapolation.
 - [Rates on 24 nodes](scale-network.md): the test network was the limit.
 - [3,000 real mounts](main-job-3000-mounts.md): the main job on many machines, and the changes that it caused.
 

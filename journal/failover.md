@@ -143,7 +143,7 @@ shards that would share a loop used 82% and 57% as leaders before the fault. The
 
 ## With one connection for each client and node
 
-The method is in [docs/scale.md](../docs/scale.md#failover). No server needed more than 5,100 descriptors, and no answer was wrong.
+The method is in [scale-measurements.md](scale-measurements.md#failover). No server needed more than 5,100 descriptors, and no answer was wrong.
 Every run, in order. "Added" is whether a node was added.
 
 | Nodes | Offered, of held | Build | Added | Failed calls | Slowest on a mount | Slowest in the library |

@@ -8,8 +8,30 @@ would share their cores with the servers, and no request would cross a network.
 
 ## Method
 
-[docs/scale.md](../docs/scale.md) has the commands. One `campaign` runs on each client host, and all share one tree. Between steps each host
+One `campaign` runs on each client host, and all share one tree. Between steps each host
 passes its files to the next, so every answer is checked, also against another host's changes.
+
+```sh
+host="python3 bench/many_hosts/host.py --config firn.toml --output results/$HOSTNAME"
+$host configure --meta m{0..11}:7400 --data d{0..2}:7401 --archive a{0,1}:7402 --mover v{0,1}:7403 --set shard_count=12   # once
+$host sample &                                                     # on every host
+$host serve --host $HOSTNAME --data-directory /var/lib/firn        # on the servers
+$host mount /mnt/firn --count 125                                  # this and the next two on the clients
+campaign --mount /mnt/firn/* --host-count 24 --host-index $I --seed 1 --restore --blocked-readers 16 --protected-levels 2 \
+  --files 100000 --p99-limit 250ms --rate 7500,6000,4800 --duration 90 --tolerate-faults --json results/$HOSTNAME/main.json
+$host burst create import append write unaligned-write --job job --mount /mnt/firn/* --host-count 24 --host-index $I
+$host report results/*                                             # after copying them to one machine
+```
+
+With `--stop-before-load`, the archive nodes can be restarted with slow drives before the restore. Library clients run on the same hosts:
+
+```sh
+client_load manifest --files 1000000 --archive archive-0 archive-1 | firn import --config firn.toml -
+mix="client_load mix --config firn.toml --files 1000000 --clients 3000 --threads 3 --parts 24 --part $I --start-time $T --step-seconds 5 --json $I.json"
+$mix --uniform-share 0.1 --restores 200000 --rate 30000 45000 60000 80000 110000 200000
+$mix --directories 1 --first-directory 1500 --rate 15000 30000 30000 45000 60000 90000 200000
+client_load merge *.json
+```
 
 | Hosts | Cores each | Run |
 | --- | --- | --- |
@@ -227,3 +249,37 @@ node 58,000 to 67,000 a second. Slow commits add load: `Resolve` requests rose t
 
 At 3b5f38e9, on the fifth run's machines with 12 nodes, no call failed and no answer was wrong. Zipf directories served at most 53,100 a second, and 46,600 when offered 200,000, while one metadata host had 28% steal.
 One directory served 66,300, at 156 / 2,047 ms. Its first step, at 15,000 a second, had a call of 18 s; why is not known. At saturation the clients' hosts had 6.1 and 6.3 packets for each operation.
+
+## Sixth run: placement by the true depth
+
+The question: what rate do 3,000 mounts hold once the directories at depth 3 are spread again, and how long does a
+failover then take? Requests cross a network and 3,000 caches are cold only on many machines. The layout is that of the fourth run.
+
+**Placement had a bug.** A mount learned depths only from lookups, and the prefetch of a path bypassed those. So the tree had 4 subtrees instead of 16; see
+[directory-placement.md](directory-placement.md). The fullest shard now had 23, 19 and 22% of the files in three trees. The second was not used, because it filled the archive's disks.
+
+**The held rate stayed at 6,000 a second.** The busiest node had only 40,000 to 50,000 packets a second. Client hosts with 50 to 62% steal time set the tail.
+Two runs on the same machines verified 342,591 and 342,766 files, without a wrong answer. The restores took 250 and 280 s, against a limit of 192.
+
+| Run | Offered a second | Served | p50 / p99 in ms | Slowest call in s: median host; all | Hosts with a call over 5 s | Calls with `EAGAIN` |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 9,400; a shard leaves its slow leader | 9,243 | 27 / 4,796 | 6.0; 16.7 | 22 | 25, on one host |
+| 1 | 7,500; it returns | 7,302 | 19 / 9,591 | 2.0; 30.1 | 1 | 16, on one host |
+| 1 | 6,000, held | 5,983 | 15 / 103 | 0.2; 0.8 | 0 | 0 |
+| 1 | 4,800; the fullest shard's leader and a mover lose power | 4,764 | 16 / 984 | 2.7; 3.1 | 0 | 0 |
+| 2 | 7,500 | 7,461 | 19 / 380 | 0.6; 4.5 | 0 | 0 |
+| 2 | 4,800; the same fault | 4,783 | 15 / 1,679 | 2.6; 2.7 | 0 | 0 |
+| 2 | Again, about 20 s after the shard's return | 4,783 | 22 / 2,305 | 2.9; 10.3 | 2 | 0 |
+| 2 | A third time | 4,692 | 37 / 5,191 | 4.0; 18.8 | 3 | 24, on one host |
+
+The backlog of the fourth run, which gave every host 5.1 to 7.0 s, did not recur. Nothing in the failover was changed, and machines and placement both differ, so the cause of that is not shown. The refetch
+remains: lookups of all shards rose from 25,000 to 54,000 a second after the last fault. The slowest host of the last two failovers had about 60% steal time.
+
+An operation costs 15.3 FUSE requests, 3.9 lookups instead of 3.4, and 1.8 polls. Spreading more levels would add lookups and transactions; it was not measured.
+
+| Library clients on these 12 nodes | Served a second | p50 / p99 in ms |
+| --- | --- | --- |
+| Zipf, 30,000 offered; 60,000; 200,000 | 30,020; 60,089; 65,285 | 16 / 373; 22 / 1,153; 42 / 1,817 |
+| One directory, 45,000; 90,000; 200,000 | 44,982; 89,531; 88,815 | 16 / 202; 76 / 1,491; 144 / 1,646 |
+
+No call failed or took over 4.9 s, so the earlier one of 18 s stays unexplained. An import places directories by a hash, so the fix does not affect these figures.

@@ -54,7 +54,7 @@ instead of 128.
 Requests that wait for a new leader's grace period have been admitted already, and all resume in one round of posted
 callbacks. Tens of thousands of reads would keep the loop from its heartbeats for longer than an election timeout. A round
 is now interrupted after 5 ms. This came from reading the code, and it was not enough. The fault run of
-[docs/scale.md](../docs/scale.md), with about 17,000 calls waiting for the busiest shard, one run each:
+[scale-measurements.md](scale-measurements.md), with about 17,000 calls waiting for the busiest shard, one run each:
 
 | How they resume | Failed calls of 2.2 to 2.5 million | Maximum | Leader changes |
 | --- | --- | --- | --- |

@@ -1,7 +1,7 @@
 # Rates on 24 nodes: the test network is the limit
 
 2027-01-08. After the multiplexed transport, the targets were 150,000 operations a second in Zipf directories and a million in
-even ones. [docs/scale.md](../docs/scale.md) has the method. Both were missed. "Before" is other machines of the same kind.
+even ones. [scale-measurements.md](scale-measurements.md) has the method. Both were missed. "Before" is other machines of the same kind.
 
 | | Before | Now |
 | --- | --- | --- |

@@ -1,6 +1,6 @@
 # Scale: what grew with the namespace or the clients
 
-2027-01-07. [docs/scale.md](../docs/scale.md) has the hardware, and [scale-network.md](scale-network.md) the later runs. Figures marked "shared" come from
+2027-01-07. [scale-measurements.md](scale-measurements.md) has the hardware, and [scale-network.md](scale-network.md) the later runs. Figures marked "shared" come from
 one 32-core machine at a load average of 60 to 100, so only their ratios mean something.
 
 ## Checksums for 30 PB that nobody can hash

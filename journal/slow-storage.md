@@ -47,7 +47,7 @@ first version of the rule they took 18.5 s at 2 Mbit/s.
 
 ### On separate machines
 
-Restores of 40,000 files on the small cluster of [docs/scale.md](../docs/scale.md), one run each. No call failed, and every restored byte was verified.
+Restores of 40,000 files on the small cluster of [scale-measurements.md](scale-measurements.md), one run each. No call failed, and every restored byte was verified.
 **The comparison is weak.** I had expected each restore to take 12 s, but the volumes' length makes it 53 s. So consecutive restores overlapped, each met
 up to three faults, and a fault lasted only 14 s on a data node, 25 s on a mover and 32 s on an archive node. Seconds for the restore that began 3 s before the fault, and
 until the scheduler logged a slow route:
