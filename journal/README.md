@@ -127,6 +127,7 @@ the code of its date, and the [manual](../docs/README.md) describes the present.
 - [A short commit](short-commit.md): followers' log threads receive and acknowledge entries directly.
 - [The mount's loop](mount-loop.md): one event loop limited the main job, and offloading its system calls did not help.
 - [The main job's p99](main-job-tail.md): requests queued at a loop that had stopped polling.
+- [Ten variants at the standard size](main-job-variants.md): switched by the clock within one run; none gained.
 - [Reader threads](reader-threads.md): they answer permission checks from cached replies.
 - [The CPU time of a request](request-cost.md): the aim of 40 µs was missed.
 - [The shard's thread](shard-thread.md): applying an entry became cheaper, but one directory missed its goal.
