@@ -8,7 +8,14 @@
 
 **Fix.** The state includes the queues' ages, the known waiters of each file, and each thread's path walk. The handover version is unreleased, and stays 1.
 
-**Still open.** 3 of 1,500 seeds exceed 30 s, with one `rename` and two reads. The logs of two show pauses that fail again and again during an outage. Each holds the next request for up to
-0.6 s, which probably adds to the timeouts.
+**A second cause.** After a page fill has timed out, the kernel's repeat gets a short timeout if it comes within 250 ms. A pause of 0.6 s held it back for longer, so a read waited
+twice for 20 s. `FailedFills` now excludes the pause, and is handed over.
 
-**Test.** `LockQueueMonitorTest.SuccessorOfATakeoverKeepsTheAgeOfAQueue`, and `firn_mount_sim --takeovers`.
+**The simulator was not deterministic** with `--takeovers`, because the successor started tasks in the order of the predecessor's hash tables. `TransferEntries` now sorts. One of 60
+seeds still has three traces, for a reason that was not found.
+
+**Tried without a gain.** Refusing to pause while a lock's queue is older than 9 s: 3 of 2,000 seeds exceeded 30 s with it, and 2 without.
+
+**Still open.** With `--takeovers --split`, 22 of 2,000 seeds exceeded 30 s before these fixes, and 1 does after them.
+
+**Test.** `LockQueueMonitorTest.SuccessorOfATakeoverKeepsTheAgeOfAQueue`, `FailedFillsTest`, and `firn_mount_sim --takeovers`.

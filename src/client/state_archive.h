@@ -47,13 +47,16 @@ class StateArchive {
     (TransferField(fields), ...);
   }
 
-  // For values that the archive cannot construct. Runs `transfer_value` with each key of the writer's `map`.
+  // For values that the archive cannot construct. Runs `transfer_value` with each key of the writer's `map`,
+  // in ascending order: that may start tasks, and the simulator must not depend on the order of a hash table.
   template <typename Map>
   void TransferEntries(Map& map, auto transfer_value) {
-    auto entry = map.begin();
-    for (uint64_t count = TransferNumber(map.size()); count > 0 && !has_failed_; --count) {
-      typename Map::key_type key = IsReading() ? typename Map::key_type() : (entry++)->first;
-      TransferField(key);
+    std::vector<typename Map::key_type> keys;
+    keys.reserve(map.size());
+    for (const auto& entry : map) keys.push_back(entry.first);
+    std::ranges::sort(keys);
+    TransferField(keys);
+    for (const auto& key : keys) {
       if (!has_failed_) transfer_value(key);
     }
   }

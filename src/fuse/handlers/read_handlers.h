@@ -27,6 +27,7 @@ class ReadHandlers {
   Task<> RefuseCopy(fuse_req_t handle, FileHandle source);
 
   bool HasUnsentReplies() const { return unsent_reply_count_ > 0; }
+  FailedFills& GetFailedFills() { return failed_fills_; }
 
  private:
   Task<> FillPages(Request& request, FileHandle file, uint64_t offset, size_t length);

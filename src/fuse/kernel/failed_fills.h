@@ -24,7 +24,7 @@ class FailedFills {
 
   void RecordTimeout(Fid fid, uint64_t offset, uint64_t length) {
     std::vector<Range>& ranges = files_.Update(fid);
-    std::erase_if(ranges, [](const Range& range) { return range.HasExpired(); });
+    std::erase_if(ranges, [this](const Range& range) { return HasExpired(range); });
     Range* range = FindRange(fid, offset, length);
     if (range == nullptr) range = &ranges.emplace_back(offset, offset + length, GetNow());
     range->begin = std::min(range->begin, offset);
@@ -36,6 +36,13 @@ class FailedFills {
     if (std::vector<Range>* ranges = files_.Find(fid))
       std::erase_if(*ranges, [&](const Range& range) { return range.Overlaps(offset, length); });
   }
+
+  // The mount has held back new requests since `start_time`, and so perhaps a repeat.
+  void ExcludePause(TimePoint start_time) {
+    pause_start_ = start_time;
+    pause_end_ = GetNow();
+  }
+  void Transfer(auto& archive) { archive(files_); }
 
  private:
   static constexpr Duration kSharedTimeout = 4s;
@@ -52,18 +59,26 @@ class FailedFills {
     TimePoint repeat_time;  // When the latest repeat ends.
 
     bool Overlaps(uint64_t offset, uint64_t length) const { return offset < end && begin < offset + length; }
-    bool HasExpired() const { return GetNow() >= std::min(repeat_time + kMaxGap, failure_time + kMaxDuration); }
+    void Transfer(auto& archive) { archive(begin, end, failure_time, repeat_time); }
   };
+
+  bool HasExpired(const Range& range) const {
+    const bool was_paused = range.repeat_time + kMaxGap > pause_start_;
+    const TimePoint gap_start = was_paused ? std::max(range.repeat_time, pause_end_) : range.repeat_time;
+    return GetNow() >= std::min(gap_start + kMaxGap, range.failure_time + kMaxDuration);
+  }
 
   Range* FindRange(Fid fid, uint64_t offset, uint64_t length) {
     std::vector<Range>* ranges = files_.Find(fid);
     if (ranges == nullptr) return nullptr;
     const auto range = std::ranges::find_if(
-        *ranges, [&](const Range& candidate) { return candidate.Overlaps(offset, length) && !candidate.HasExpired(); });
+        *ranges, [&](const Range& candidate) { return candidate.Overlaps(offset, length) && !HasExpired(candidate); });
     return range == ranges->end() ? nullptr : &*range;
   }
 
   ExpiringMap<Fid, std::vector<Range>> files_{kMaxFileCount, kMaxDuration};
+  TimePoint pause_start_;
+  TimePoint pause_end_;
 };
 
 }  // namespace firn

@@ -87,7 +87,10 @@ Task<std::optional<std::string_view>> Handover::Pause(Duration timeout) {
 
 void Handover::EndPause() {
   dispatcher_.handlers->faults.SetWaiting(true);
-  gate_.Open(dispatcher_.calls);
+  gate_.Open([this](TimePoint close_time) {
+    dispatcher_.calls.ExcludePause(close_time);
+    dispatcher_.handlers->reads.GetFailedFills().ExcludePause(close_time);
+  });
 }
 
 Task<Status> Handover::RunWhilePaused(Function<Status()> hand_over) {
@@ -128,7 +131,7 @@ void Handover::Transfer(StateArchive& archive) {
   archive(client_, handlers.nodes, kernel_cache_, page_cache_.files, page_cache_.replies, dispatcher_.calls);
   archive(handlers.refresher, handlers.collector, handlers.follower, handlers.guard, handlers.faults, handlers.replier,
           handlers.lookups, handlers.mapped_pages, handlers.write_calls, handlers.opens, handlers.directories);
-  archive(*dispatcher_.lock_queues, *dispatcher_.inode_locks);
+  archive(*dispatcher_.lock_queues, *dispatcher_.inode_locks, handlers.reads.GetFailedFills());
   gate_.Transfer(archive, dispatcher_.replayable_requests);
 }
 

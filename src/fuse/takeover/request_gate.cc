@@ -46,9 +46,9 @@ void RequestGate::ServeNeededRequests() {
   }
 }
 
-void RequestGate::Open(CallTable& calls) {
+void RequestGate::Open(FunctionRef<void(TimePoint close_time)> exclude_pause) {
   if (!std::exchange(is_closed_, false)) return;
-  calls.ExcludePause(close_time_);
+  exclude_pause(close_time_);
   for (HeldRequest& request : std::exchange(requests_, {})) ServeRequest(std::move(request));
 }
 

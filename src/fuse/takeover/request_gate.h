@@ -23,8 +23,8 @@ class RequestGate {
   void Close();
   // For the held requests whose `is_needed` has changed.
   void ServeNeededRequests();
-  // Serves all. `calls` learns of the delay.
-  void Open(CallTable& calls);
+  // Calls `exclude_pause` if the gate was closed, and then serves all.
+  void Open(FunctionRef<void(TimePoint close_time)> exclude_pause);
 
   // The reader holds the writer's requests, and before them the `replayable` ones.
   void Transfer(StateArchive& archive, const std::list<const Request*>& replayable);
