@@ -11,10 +11,15 @@ from support.cluster import COLLECTION_TIMEOUT, Cluster
 from support.files import KIB, MIB, make_content, write_file
 from support.manifest import format_manifest, run_import, write_volumes
 from support.stored_cluster import (
+    CONSUMER_NAME,
+    STAGE_NAME,
     compute_digest,
+    describe_class,
     describe_inodes,
     describe_states,
     list_accounts,
+    list_changes,
+    list_stages,
     restore_stored_backup,
     run_backup_command,
     save_cluster,
@@ -26,11 +31,13 @@ FILE_SIZE = 5 * KIB
 FID_SEQUENCE_BITS = 48
 CHECKSUM_COLUMN = 7
 COMPACTED_RECORD_COUNT = 64
-# No timer may expire between writing the cluster and a test that opens it years later.
+SPLIT_NAME_COUNT = 8
+# No timer but that of the staging request may expire between writing the cluster and a test that opens it.
 LONG_DELAY = "36500d"
 CLUSTER_OPTIONS = {
     "shards": 2,
     "mounts": 1,
+    "data_disks": 2,
     "archive_mount_latency": "100ms",
     "archive_quiet_time": LONG_DELAY,
     "purge_delay": LONG_DELAY,
@@ -152,7 +159,7 @@ def write_accounted_files(cluster):
     mount = cluster.mounts[0]
     (mount / "project").mkdir()
     cluster.run_firn("quota", "set", "--project", mount / "project", "--files", 100, mount)
-    cluster.run_firn("quota", "set", "--user", OWNER.uid, "--bytes", "1GiB", mount)
+    cluster.run_firn("quota", "set", "--user", OWNER.uid, "--bytes", "1GiB", "--resident-bytes", "512MiB", mount)
     path = mount / "project/sparse"
     content = overwrite_range(path, write_file(path, FILE_SIZE), 5 * MIB)
     cluster.archive_and_release(path)
@@ -177,6 +184,24 @@ def write_changed_stubs(cluster):
     cluster.run_firn("undelete", mount / "undeleted")
     os.truncate(mount / "truncated", KIB)
     return contents | {"truncated": contents["truncated"][:KIB]}
+
+
+def write_split_directory(cluster):
+    """Returns the content of its files, of which the first is older than the split. The change log has the others."""
+    mount = cluster.mounts[0]
+    names = [f"split/{index}" for index in range(SPLIT_NAME_COUNT)]
+    (mount / "split").mkdir()
+    contents = {names[0]: write_file(mount / names[0], FILE_SIZE)}
+    cluster.run_firn("directory", "split", mount / "split")
+    cluster.run_firn("changelog", "register", CONSUMER_NAME, mount)
+    for name in names[1:]:
+        contents[name] = write_file(mount / "split/temporary", FILE_SIZE, seed=name)
+        (mount / "split/temporary").rename(mount / name)
+    cluster.archive_and_release(mount / names[-1])
+    cluster.run_firn("class", "set", "scratch", "--delete-unused-after", LONG_DELAY, mount)
+    cluster.run_firn("class", "apply", "scratch", mount / "split")
+    cluster.run_firn("stage", "create", STAGE_NAME, "--wait", "--for", "30d", *(mount / name for name in names[:2]))
+    return contents
 
 
 def retire_volume(cluster):
@@ -229,6 +254,7 @@ def write_cluster(cluster, output_path):
     contents = write_settled_files(cluster) | write_inline_files(cluster) | import_files(cluster)
     contents |= write_accounted_files(cluster) | write_changed_stubs(cluster) | {"log": log}
     deleted_digests = delete_tree(cluster)
+    contents |= write_split_directory(cluster)
     retire_volume(cluster)
     flush_stores(cluster)
     cluster.assert_fsck_passes()
@@ -241,6 +267,9 @@ def write_cluster(cluster, output_path):
         "deleted_digests": deleted_digests,
         "first_backup_digests": {"log": compute_digest(earlier_log)},
         "accounts": list_accounts(cluster),
+        "changes": list_changes(cluster),
+        "class": describe_class(cluster, cluster.mounts[0] / "split"),
+        "stages": list_stages(cluster),
     }
     run_backup_command(cluster, "create")
     cluster.kill_all()

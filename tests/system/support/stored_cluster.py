@@ -11,7 +11,11 @@ from pathlib import Path
 STORED_CLUSTER_DIRECTORY = Path(__file__).parents[1] / "stored_clusters"
 DESCRIPTION_NAME = "expected.json"
 BACKUP_NAME = "backup"
+CONSUMER_NAME = "indexer"
+STAGE_NAME = "run42"
 ACCOUNT_FIELDS = ("kind", "id", "files", "bytes", "resident_bytes", "files_limit", "bytes_limit")
+CHANGE_FIELDS = ("cursor", "type", "fid", "path", "old_path", "uid", "time")
+STAGE_FIELDS = ("name", "state", "files", "resident_files", "expires")
 STAT_FIELDS = ("st_ino", "st_mode", "st_nlink", "st_uid", "st_gid", "st_size", "st_mtime_ns", "st_ctime_ns")
 STATE_FIELDS = ("archived", "released", "dirty", "action", "flags")
 
@@ -40,9 +44,31 @@ def describe_states(cluster, names):
     return {name: {field: state[field] for field in STATE_FIELDS} for name, state in zip(names, states, strict=True)}
 
 
+def list_json_fields(cluster, fields, *arguments):
+    lines = cluster.run_firn(*arguments, "--json", cluster.mounts[0]).stdout.splitlines()
+    return [{field: row.get(field) for field in fields} for row in map(json.loads, lines)]
+
+
 def list_accounts(cluster):
-    lines = cluster.run_firn("quota", "report", "--json", cluster.mounts[0]).stdout.splitlines()
-    return [{field: account[field] for field in ACCOUNT_FIELDS} for account in map(json.loads, lines)]
+    return list_json_fields(cluster, ACCOUNT_FIELDS, "quota", "report")
+
+
+def list_changes(cluster):
+    """The paths are relative to the mount."""
+    changes = list_json_fields(cluster, CHANGE_FIELDS, "changelog", "read", CONSUMER_NAME)
+    return [
+        change | {key: os.path.relpath(change[key], cluster.mounts[0]) for key in ("path", "old_path") if change[key]}
+        for change in changes
+    ]
+
+
+def describe_class(cluster, path):
+    output = cluster.run_firn("class", "show", "--json", path).stdout
+    return json.loads(output.replace(str(cluster.mounts[0]), ""))
+
+
+def list_stages(cluster):
+    return list_json_fields(cluster, STAGE_FIELDS, "stage", "list")
 
 
 def run_backup_command(cluster, verb, *options):

@@ -5,6 +5,7 @@ import contextlib
 import json
 import os
 import socket
+import time
 import tomllib
 
 import pytest
@@ -12,11 +13,15 @@ import pytest
 from support.files import KIB, write_file
 from support.marks import requires_root
 from support.stored_cluster import (
+    STAGE_NAME,
     STORED_CLUSTER_DIRECTORY,
     compute_digest,
+    describe_class,
     describe_inodes,
     describe_states,
     list_accounts,
+    list_changes,
+    list_stages,
     load_cluster,
     restore_stored_backup,
 )
@@ -24,7 +29,7 @@ from support.usage import read_usage, walk_usage
 from support.waiting import wait_until
 
 SESSION_TIMEOUT = 30
-NAMES_WITH_BACKUP = ["version-2", "version-3", "version-3-restored", "version-4"]
+NAMES_WITH_BACKUP = ["version-2", "version-3", "version-3-restored", "version-4", "version-4-features"]
 
 pytestmark = requires_root
 
@@ -129,6 +134,9 @@ def test_stored_cluster_is_intact_and_usable(stopped_cluster, name):
     new_digest = compute_digest(write_file(mount / "other_shard/new", KIB))
     cluster.run_firn("hsm", "clear", "-r", "--norelease", mount)
     cluster.run_firn("hsm", "archive", "-r", "--wait", mount)
+    if "stages" in expected:
+        # Fails once the stored request has expired.
+        cluster.run_firn("stage", "release", STAGE_NAME, mount, check=False)
     release_tree(cluster, mount)
     assert_digests(mount, expected["digests"] | {"other_shard/new": new_digest})
 
@@ -153,6 +161,27 @@ def test_stored_accounts_and_deleted_files_are_intact(stopped_cluster, name, use
     cluster.run_firn("undelete", "-r", mount / "deleted")
     assert_digests(mount, expected["digests"] | expected["deleted_digests"])
     cluster.assert_fsck_passes()
+
+
+@pytest.mark.parametrize("uses_backup", [False, True], ids=["data_directories", "backup"])
+def test_stored_split_directory_change_log_class_and_staging_request_are_intact(stopped_cluster, uses_backup):
+    cluster = stopped_cluster
+    expected = load_cluster(cluster, STORED_CLUSTER_DIRECTORY / "version-4-features.tar.xz")
+    start_on_new_ports(cluster, mounts=1, archive_mount_latency="100ms", purge_delay="36500d")
+    mount = cluster.mounts[0]
+    if uses_backup:
+        restore_stored_backup(cluster)
+        assert "gap" in [change["type"] for change in list_changes(cluster)]
+    else:
+        assert list_changes(cluster)[: len(expected["changes"])] == expected["changes"]
+
+    assert json.loads(cluster.run_firn("directory", "info", "--json", mount / "split").stdout)["partitions"] > 1
+    assert describe_class(cluster, mount / "split") == expected["class"]
+    assert len(expected["stages"]) == 1
+    wait_until(
+        lambda: list_stages(cluster) == [stage for stage in expected["stages"] if stage["expires"] > time.time()],
+        "the staging request, or its expiry",
+    )
 
 
 def test_stored_copy_chunk_replaces_the_chunks_of_a_backup_from_an_earlier_generation(stopped_cluster):
