@@ -97,7 +97,19 @@ class ManyWritersTest : public testing::Test {
         ++missed_write_count_;
       }
       max_write_duration_ = std::max(max_write_duration_, GetNow() - start_time);
+      if (after_write_) after_write_(index);
     }
+  }
+
+  // Uses pread(2) on the mount that writes the next record.
+  Task<> ExpectRecordOnNextWriter(size_t index) {
+    Host& host = writers_[(index + 1) % kWriterCount];
+    KernelThread& thread = Cluster::Get().kernel.AddThread(host.mount.GetHost());
+    std::string data;
+    const int error_number =
+        co_await host.model.Read(thread, host.file, index * kRecordSize, kRecordSize, /*uses_attributes=*/true, data);
+    EXPECT_EQ(error_number, 0) << "record " << index;
+    EXPECT_TRUE(data == MakeRecord(index)) << "record " << index;
   }
 
   // Reads as sendfile(2) and a mapping do.
@@ -115,6 +127,7 @@ class ManyWritersTest : public testing::Test {
   World& world_ = Cluster::Get().world;
   std::deque<Host>& writers_ = Cluster::Get().writers;
   Host& reader_ = *Cluster::Get().reader;
+  Function<void(size_t)> after_write_;  // Gets the index of the record.
   size_t failure_count_ = 0;
   size_t missed_write_count_ = 0;  // The reader's kernel had a lower size when these returned.
   Duration max_write_duration_{};
@@ -142,6 +155,15 @@ TEST_F(ManyWritersTest, OpenForWritingDoesNotReadTheExtentsOfAllWriters) {
   EXPECT_EQ(world_.Run(host.model.Open(host.thread, path_, O_RDWR, host.file)), 0);
   world_.GetFabric().SetFilter(nullptr);
   EXPECT_EQ(extent_count, 1);
+}
+
+// The reply to a write does not wait for the pages of that mount.
+TEST_F(ManyWritersTest, ReadOnAWritingMountSeesEachReturnedWrite) {
+  TaskScope reads;
+  after_write_ = [&](size_t index) { reads.Spawn(ExpectRecordOnNextWriter(index)); };
+  RunWriters();
+  world_.Run(reads.WaitUntilAtMost(0));
+  EXPECT_EQ(failure_count_, 0);
 }
 
 // The reader acknowledges each new size before its kernel has it.

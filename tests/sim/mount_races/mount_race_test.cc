@@ -247,7 +247,6 @@ TEST(MoveRaceTest, LateLookupOfTheFormerNameDoesNotMoveTheDentryBack) {
   }
 }
 
-// One mount has a file of one page open, and has written to it before.
 // The starved thread starts the dentry's timeout during or after the rename, which takes that timeout to the new name.
 TEST(MoveRaceTest, LateLookupOfTheSourceDoesNotCacheTheTarget) {
   Cluster& cluster = Cluster::Get();
@@ -277,6 +276,7 @@ TEST(MoveRaceTest, LateLookupOfTheSourceDoesNotCacheTheTarget) {
   }
 }
 
+// One mount has a file of one page open, and has written to it before.
 class RefillRaceTest : public testing::Test {
  protected:
   void SetUp() override {

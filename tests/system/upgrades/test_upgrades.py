@@ -224,6 +224,7 @@ def test_finalization_beside_an_old_process_reports_the_level_that_it_has_reache
     assert_fails(result, 1, f"the cluster is now at feature level {level}, and cannot go higher")
 
 
+@requires_root
 @pytest.mark.cluster_options(**SMALL_CLUSTER, feature_level=1)
 def test_only_finalization_by_root_raises_the_level(cluster):
     result = cluster.run_firn("cluster", "up", "--dir", cluster.directory, "--feature-level", 2, check=False)
