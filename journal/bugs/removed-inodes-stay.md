@@ -35,3 +35,6 @@ My first fix started a worker for each 64 nodes. Their threads' allocator caches
 It allowed 600 kB for 1,500 directories. With a working collector, which leaves 1 to 26 of them, the heap grew by up to 480 kB, because hash tables double and hints stay for 10 s. The allocator's thread
 caches moved it by as much again, and those of idle workers are freed after 10 s, which is the test's timeout. The test now turns those caches off, and measures 2,500 directories at the same 400 bytes
 each. It passed 20 of 20 runs, and failed 4 of 4 without the collection of revoked names.
+
+A model's second reading repeated that on a loaded machine. Without that collection the new test's measure stayed below its limit in 5 of 8 runs, and the former test's in 3 of 4: the leak is about 350 bytes
+for each directory. So both forms catch only a larger leak reliably. `inode_collector_test` counts the directories, and fails without the collection.
