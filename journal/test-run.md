@@ -124,3 +124,6 @@ for the start of its cluster. The 30 largest had 19% of the total, and the first
 | With a `pid_max` of 32,768, a run can reuse a pid within one test. The end of a pause, a throttle or timed calls signalled a pid whose process the test might have killed | They use a pidfd. No failure is known to have had this cause |
 
 A PID namespace for each worker would also shorten the mounts' searches of all threads. It was not built: the worker itself must be inside it, and it would change the setting of every test.
+
+The next whole run passed in 1,511 s, again beside other work. Its first stage used 6,900 CPU seconds in 600 s, or 12 cores. In its later part, 60 to 290 threads were runnable and mostly under 70 waited for a lock.
+So those waits explain the load average only while the tests of queues run. The suite's own peaks have not been measured on an idle machine.
