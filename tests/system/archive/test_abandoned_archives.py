@@ -52,9 +52,7 @@ def test_batch_with_a_complete_copy_is_preempted_by_a_reader(cluster):
 @pytest.mark.parametrize("fault", ["kill", "partition"])
 def test_faulty_mover_gives_up_its_volumes(stopped_cluster, fault):
     cluster = stopped_cluster
-    partition.create_network_namespace(cluster)
-    cluster.start_all()
-    partition.restart_isolatable(cluster, cluster.get_process("mover-0"))
+    partition.start_isolatable(cluster, "mover-0")
     cluster.kill(cluster.get_process("mover-1"))
     content = cluster.create_released_file("small", 16 * KIB)
     start_archive(cluster, 24 * MIB, 4 * MIB)

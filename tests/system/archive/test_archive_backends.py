@@ -14,6 +14,7 @@ import pytest
 from recovery.test_backup import create_backup, destroy_metadata, restore_backup
 from restores import test_restore_races as races
 from support.archive_nodes import add_archive_node, move_to_tmpfs, remove_catalog, run_node_command
+from support.backend_fixtures import on_each_backend, provide_backend, start_cluster_with_backend  # noqa: F401
 from support.backends import EXAMPLE_SCRIPT, attach_backend, set_backend_keys, write_script
 from support.errors import get_errno
 from support.files import KIB, MIB, assert_same_bytes, create_tree, make_content, write_file
@@ -25,20 +26,7 @@ FILE_SIZE = 100 * KIB
 NODE_NAMES = ("archive-0", "archive-1")
 
 pytestmark = [requires_root, pytest.mark.cluster_options(shards=2)]
-on_each_backend = pytest.mark.parametrize("backend", ["command", "minio"], indirect=True)
 on_minio = pytest.mark.parametrize("backend", ["minio"], indirect=True)
-
-
-@pytest.fixture
-def backend(request, stopped_cluster):
-    with attach_backend(stopped_cluster, getattr(request, "param", "command")) as backend:
-        yield backend
-
-
-@pytest.fixture
-def cluster(stopped_cluster, backend):
-    stopped_cluster.start_all()
-    return stopped_cluster
 
 
 def list_volume_objects(backend, node_name):

@@ -10,7 +10,7 @@ import pytest
 
 from recovery.test_backup import create_backup, destroy_metadata, restore_backup
 from support.archive_nodes import add_archive_node, run_node_command
-from support.backends import attach_backend
+from support.backend_fixtures import on_each_backend, provide_backend, start_cluster_with_backend  # noqa: F401
 from support.errors import get_errno
 from support.files import KIB, MIB, assert_same_bytes, make_content
 from support.marks import requires_root
@@ -20,19 +20,6 @@ MTIME = 1_600_000_000
 EMPTY_MD5 = hashlib.md5().hexdigest()
 
 pytestmark = [requires_root, pytest.mark.cluster_options(shards=2, mounts=1)]
-on_each_backend = pytest.mark.parametrize("backend", ["command", "minio"], indirect=True)
-
-
-@pytest.fixture
-def backend(request, stopped_cluster):
-    with attach_backend(stopped_cluster, getattr(request, "param", "command")) as backend:
-        yield backend
-
-
-@pytest.fixture
-def cluster(stopped_cluster, backend):
-    stopped_cluster.start_all()
-    return stopped_cluster
 
 
 def format_line(path, size, *fields, mode=640):

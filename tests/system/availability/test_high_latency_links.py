@@ -15,9 +15,7 @@ pytestmark = [requires_root, pytest.mark.cluster_options(shards=1, meta_threads=
 
 @pytest.fixture
 def cluster(stopped_cluster):
-    partition.create_network_namespace(stopped_cluster)
-    stopped_cluster.start_all()
-    partition.restart_isolatable(stopped_cluster, stopped_cluster.get_process("mount-0"))
+    partition.start_isolatable(stopped_cluster, "mount-0")
     (stopped_cluster.mounts[0] / "file").write_bytes(bytes(9 * MIB))  # Opens the connections.
     return stopped_cluster
 

@@ -58,23 +58,22 @@ def test_restore_ends(cluster):
     assert_same_bytes(path.read_bytes(), content)
 
 
-def test_archive_ends(cluster):
+def assert_archive_ends(cluster, file_size, port_field, role, bits_per_second):
     path = cluster.mounts[0] / "file"
-    write_file(path, 96 * MIB)
-    with limit_bandwidth(cluster, "sport", cluster.list_processes("data"), 50e6):
+    write_file(path, file_size)
+    with limit_bandwidth(cluster, port_field, cluster.list_processes(role), bits_per_second):
         cluster.run_firn("hsm", "archive", path)
         wait_until_request_ends(cluster, path)
     assert cluster.get_state(path)["archived"]
+
+
+def test_archive_ends(cluster):
+    assert_archive_ends(cluster, 96 * MIB, "sport", "data", bits_per_second=50e6)
 
 
 def test_archive_ends_behind_a_narrow_link_to_the_archive_nodes(cluster):
     """Each piece takes longer than the lease of its drive."""
-    path = cluster.mounts[0] / "file"
-    write_file(path, 12 * MIB)
-    with limit_bandwidth(cluster, "dport", cluster.list_processes("archive"), 12e6):
-        cluster.run_firn("hsm", "archive", path)
-        wait_until_request_ends(cluster, path)
-    assert cluster.get_state(path)["archived"]
+    assert_archive_ends(cluster, 12 * MIB, "dport", "archive", bits_per_second=12e6)
 
 
 def test_restore_ends_behind_a_narrow_link_from_the_archive_nodes(cluster):

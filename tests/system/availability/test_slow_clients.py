@@ -55,9 +55,7 @@ def test_paused_subscriber_delays_creates_once_and_then_finds_their_names(cluste
 @pytest.mark.parametrize("fault", [{"delay": 0.5}, {"loss_rate": 0.3}], ids=["late", "lossy"])
 def test_slow_mount_is_named_and_gets_no_leases_until_it_recovers(stopped_cluster, fault):
     cluster = stopped_cluster
-    partition.create_network_namespace(cluster)
-    cluster.start_all()
-    partition.restart_isolatable(cluster, cluster.get_process("mount-0"))
+    partition.start_isolatable(cluster, "mount-0")
     slow_path, path = (mount / "file" for mount in cluster.mounts[:2])
     path.touch()
     modes = itertools.cycle([0o600, 0o644])
@@ -94,9 +92,7 @@ def test_slow_mount_is_named_and_gets_no_leases_until_it_recovers(stopped_cluste
 def test_slow_mount_opens_a_file_that_keeps_being_replaced(stopped_cluster):
     """The kernel repeats an open only once, and here that repeat's lookups take over a second."""
     cluster = stopped_cluster
-    partition.create_network_namespace(cluster)
-    cluster.start_all()
-    partition.restart_isolatable(cluster, cluster.get_process("mount-0"))
+    partition.start_isolatable(cluster, "mount-0")
     slow, other = (mount / "directory" for mount in cluster.mounts)
     other.mkdir()
     (other / "target").touch()

@@ -30,9 +30,7 @@ def repeat_outages(cluster, server, stop_event):
 @pytest.mark.cluster_options(shards=1, meta_nodes=1, data_nodes=1, movers=1, mounts=1)
 def test_rename_across_directories_ends_during_repeated_outages(stopped_cluster):
     cluster = stopped_cluster
-    partition.create_network_namespace(cluster)
-    cluster.start_all()
-    partition.restart_isolatable(cluster, cluster.get_process("mount-0"))
+    partition.start_isolatable(cluster, "mount-0")
     mount, server = cluster.get_process("mount-0"), cluster.get_process("meta-0")
     renames = []
     for index, depth in enumerate(DEPTHS):

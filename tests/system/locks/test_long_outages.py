@@ -10,7 +10,7 @@ import pytest
 
 from support.files import KIB, assert_same_bytes, make_content, write_file
 from support.marks import requires_root
-from support.partition import create_network_namespace, cut_off, restart_isolatable
+from support.partition import cut_off, start_isolatable
 from support.waiting import start_call, wait_until
 
 pytestmark = pytest.mark.cluster_options(shards=1)
@@ -55,9 +55,7 @@ def test_lock_of_a_dead_mount_ends_despite_failovers(cluster):
 @requires_root
 def test_failed_writes_do_not_replace_later_data(stopped_cluster):
     cluster = stopped_cluster
-    create_network_namespace(cluster)
-    cluster.start_all()
-    restart_isolatable(cluster, cluster.get_process("mount-0"))
+    start_isolatable(cluster, "mount-0")
     isolated_path, other_path = (mount / "result" for mount in cluster.mounts)
     write_file(isolated_path, 200 * KIB)
     content = make_content("rerun", 200 * KIB)

@@ -33,9 +33,7 @@ def read_header(path):
 @pytest.mark.parametrize("does_commit_time_out", [False, True])
 def test_writeback_with_a_lost_reply_survives_a_compaction(stopped_cluster, does_commit_time_out):
     cluster = stopped_cluster
-    partition.create_network_namespace(cluster)
-    cluster.start_all()
-    partition.restart_isolatable(cluster, cluster.get_process("mount-0"))
+    partition.start_isolatable(cluster, "mount-0")
     mapped_path, appended_path = (mount / "file" for mount in cluster.mounts)
     mapped_path.write_bytes(b"o" * 65536)
     with start_evaluator("/") as evaluate_expression, open(appended_path, "ab", buffering=0) as log_file:

@@ -15,9 +15,7 @@ BLOCK_SIZE = MIB
 def test_stores_survive_writes_to_other_pages(stopped_cluster):
     """Without a slow link, it takes about 50,000 dirty pages that are not adjacent."""
     cluster = stopped_cluster
-    partition.create_network_namespace(cluster)
-    cluster.start_all()
-    partition.restart_isolatable(cluster, cluster.get_process("mount-0"))
+    partition.start_isolatable(cluster, "mount-0")
     paths = [mount / "file" for mount in cluster.mounts]
     offsets = range(0, 96 * BLOCK_SIZE, 2 * BLOCK_SIZE)
     with paths[0].open("w+b", buffering=0) as file:

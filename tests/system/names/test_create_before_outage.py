@@ -31,9 +31,7 @@ for index in itertools.count():
 @pytest.mark.parametrize("call", ["mknod", "open"])
 def test_creation_that_gives_eagain_is_not_applied(stopped_cluster, call):
     cluster = stopped_cluster
-    partition.create_network_namespace(cluster)
-    cluster.start_all()
-    partition.restart_isolatable(cluster, cluster.get_process("mount-0"))
+    partition.start_isolatable(cluster, "mount-0")
     creators = {}
     for name in map(str, range(CREATOR_COUNT)):
         directory = cluster.mounts[0] / name

@@ -21,9 +21,7 @@ def drop_replies(cluster):
 
 def test_writes_after_a_truncation_with_a_lost_reply_are_stored(stopped_cluster):
     cluster = stopped_cluster
-    partition.create_network_namespace(cluster)
-    cluster.start_all()
-    partition.restart_isolatable(cluster, cluster.get_process("mount-0"))
+    partition.start_isolatable(cluster, "mount-0")
     paths = [mount / "file" for mount in cluster.mounts]
     paths[0].write_bytes(b"....")
     # In another process, because each subprocess of this one would wait for the commit when it closes the descriptor.

@@ -141,9 +141,7 @@ def test_slow_mount_renames_over_an_empty_directory_that_keeps_being_replaced(st
     """In both of the kernel's attempts, the target is replaced between its lookup and the RENAME request."""
     cluster = stopped_cluster
     cluster.denies_tracing = True
-    partition.create_network_namespace(cluster)
-    cluster.start_all()
-    partition.restart_isolatable(cluster, cluster.get_process("mount-0"))
+    partition.start_isolatable(cluster, "mount-0")
     slow_mount, other_mount = cluster.mounts
     for name in ("source/child", "target"):
         (slow_mount / name).mkdir(parents=True)

@@ -14,7 +14,7 @@ import pytest
 from support.errors import raises_errno
 from support.files import MIB, append_bytes, write_file
 from support.io_uring import IoUring
-from support.marks import requires_root
+from support.marks import parametrize_tracing, requires_root
 from support.waiting import call_within, start_call, wait_until
 
 CALL_TIMEOUT = 30
@@ -105,13 +105,7 @@ def test_closed_record_of_another_mount_can_be_overwritten(directories, offset):
 
 
 @requires_root
-@pytest.mark.parametrize(
-    "is_untraceable",
-    [
-        pytest.param(False, id="traceable"),
-        pytest.param(True, id="untraceable"),
-    ],
-)
+@parametrize_tracing
 def test_file_can_be_truncated_after_a_failed_write(stopped_cluster, is_untraceable):
     stopped_cluster.denies_tracing = is_untraceable
     stopped_cluster.start_all()
@@ -130,13 +124,7 @@ def test_file_can_be_truncated_after_a_failed_write(stopped_cluster, is_untracea
 
 
 @requires_root
-@pytest.mark.parametrize(
-    "is_untraceable",
-    [
-        pytest.param(False, id="traceable"),
-        pytest.param(True, id="untraceable"),
-    ],
-)
+@parametrize_tracing
 def test_signal_does_not_interrupt_a_read_of_resident_data(stopped_cluster, is_untraceable):
     stopped_cluster.denies_tracing = is_untraceable
     stopped_cluster.start_all()

@@ -73,9 +73,7 @@ def test_size_matches_the_content_after_the_buffering_mount_is_killed(cluster, h
 @contextlib.contextmanager
 def stall_buffered_write(cluster):
     """Starts `cluster`. Yields the second mount's path of a file whose writer's mount cannot reach the data nodes."""
-    partition.create_network_namespace(cluster)
-    cluster.start_all()
-    partition.restart_isolatable(cluster, cluster.get_process("mount-0"))
+    partition.start_isolatable(cluster, "mount-0")
     ports = ", ".join(map(partition.get_port, cluster.list_processes("data")))
     rule = f"meta skgid {partition.ISOLATED_GID} tcp dport {{ {ports} }} counter drop"
     path, other_path = (mount / "log" for mount in cluster.mounts)

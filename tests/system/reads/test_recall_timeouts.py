@@ -106,9 +106,7 @@ def test_attributes_change_while_the_buffer_cannot_be_committed(cluster, paths, 
 @pytest.mark.parametrize(("delay", "timeout"), [(2, 3), (0.3, 10)])
 def test_reader_succeeds_beside_a_slow_mount(stopped_cluster, delay, timeout):
     cluster = stopped_cluster
-    partition.create_network_namespace(cluster)
-    cluster.start_all()
-    partition.restart_isolatable(cluster, cluster.get_process("mount-0"))
+    partition.start_isolatable(cluster, "mount-0")
     path, other_path = (mount / "file" for mount in cluster.mounts)
     size = 6 * MIB
     is_done = threading.Event()

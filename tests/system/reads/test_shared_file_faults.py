@@ -46,9 +46,7 @@ def cut_off_connections(cluster, process):
 @requires_root
 def test_timed_out_write_does_not_replace_later_data(stopped_cluster):
     cluster = stopped_cluster
-    partition.create_network_namespace(cluster)
-    cluster.start_all()
-    partition.restart_isolatable(cluster, cluster.get_process("mount-0"))
+    partition.start_isolatable(cluster, "mount-0")
     paths = [mount / "file" for mount in cluster.mounts]
     paths[0].write_bytes(b"....")
     # In another process, because each subprocess of this one would wait for the commit when it closes the descriptor.
@@ -123,9 +121,7 @@ sys.stdin.read()
 @requires_root
 def test_failed_msync_does_not_replace_later_data(stopped_cluster):
     cluster = stopped_cluster
-    partition.create_network_namespace(cluster)
-    cluster.start_all()
-    partition.restart_isolatable(cluster, cluster.get_process("mount-0"))
+    partition.start_isolatable(cluster, "mount-0")
     paths = [mount / "file" for mount in cluster.mounts]
     paths[0].write_bytes(b"....")
     command = [sys.executable, "-c", MAPPING_PROGRAM, paths[0]]

@@ -8,7 +8,7 @@ import pytest
 
 from support.files import KIB, MIB, assert_same_bytes, write_file
 from support.marks import requires_root
-from support.partition import ISOLATED_GID, create_network_namespace, drop_packets, get_port, restart_isolatable
+from support.partition import ISOLATED_GID, drop_packets, get_port, start_isolatable
 from support.waiting import call_within, wait_until
 
 pytestmark = pytest.mark.cluster_options(shards=1, mounts=1, archive_seek_time="50ms")
@@ -63,9 +63,7 @@ def test_truncated_file_needs_only_its_current_size(cluster):
 @pytest.mark.cluster_options(leader_balancing_delay="1s")
 def test_restore_while_the_scheduler_cannot_reach_the_archive(stopped_cluster):
     cluster = stopped_cluster
-    create_network_namespace(cluster)
-    cluster.start_all()
-    restart_isolatable(cluster, cluster.get_process("meta-0"))
+    start_isolatable(cluster, "meta-0")
     cluster.create_released_file("first", MIB)
     content = cluster.create_released_file("second", MIB)
     wait_until(lambda: cluster.get_status()["shards"][0]["leader"] == "meta-0", "meta-0 to lead shard 1")

@@ -11,6 +11,7 @@ KERNEL_VERSION = tuple(int(number) for number in re.findall(r"\d+", platform.rel
 requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
 # conftest.py skips these tests where MAP_SHARED of a released file fails with ENODEV; see docs/users/errors.md.
 requires_shared_mappings = pytest.mark.shared_mappings
+parametrize_tracing = pytest.mark.parametrize("is_untraceable", [False, True], ids=["traceable", "untraceable"])
 
 
 def expect_failure(bug, *, strict=True, raises=None):

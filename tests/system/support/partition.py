@@ -28,6 +28,13 @@ def restart_isolatable(cluster, process):
     cluster.start_all()
 
 
+def start_isolatable(cluster, process_name):
+    """Starts the stopped `cluster` in a network namespace, so that `cut_off` can isolate the process `process_name`."""
+    create_network_namespace(cluster)
+    cluster.start_all()
+    restart_isolatable(cluster, cluster.get_process(process_name))
+
+
 def get_port(server):
     return server.address.rpartition(":")[2]
 

@@ -21,9 +21,7 @@ def write_blocks(path):
 @requires_root
 def test_buffered_writes_survive_updates_of_a_header_and_a_trailer(stopped_cluster):
     cluster = stopped_cluster
-    partition.create_network_namespace(cluster)
-    cluster.start_all()
-    partition.restart_isolatable(cluster, cluster.get_process("mount-0"))
+    partition.start_isolatable(cluster, "mount-0")
     paths = [mount / "file" for mount in cluster.mounts]
     paths[0].touch()
     os.truncate(paths[0], 64 * MIB)

@@ -22,9 +22,7 @@ pytestmark = requires_root
 def test_large_file_is_committed_over_a_slow_link(stopped_cluster, mode, size):
     """The append is one commit, whose chunks take longer than data nodes keep them without a request."""
     cluster = stopped_cluster
-    partition.create_network_namespace(cluster)
-    cluster.start_all()
-    partition.restart_isolatable(cluster, cluster.get_process("mount-0"))
+    partition.start_isolatable(cluster, "mount-0")
     content = make_content("file", size)
     with (
         partition.slow_down_link(cluster, cluster.get_process("mount-0"), bits_per_second=100e6),

@@ -19,9 +19,7 @@ pytestmark = [requires_root, pytest.mark.cluster_options(shards=1, meta_threads=
 def test_shared_write_of_untouched_memory_ends_on_a_high_latency_link(stopped_cluster):
     """The kernel ends a request at each page that is not resident."""
     cluster = stopped_cluster
-    partition.create_network_namespace(cluster)
-    cluster.start_all()
-    partition.restart_isolatable(cluster, cluster.get_process("mount-0"))
+    partition.start_isolatable(cluster, "mount-0")
     (cluster.mounts[0] / "file").write_bytes(os.urandom(2 * MIB))  # Opens the connections.
     memory = mmap.mmap(-1, MIB, flags=mmap.MAP_PRIVATE)
     memory[:HEADER_SIZE] = bytes(HEADER_SIZE)
