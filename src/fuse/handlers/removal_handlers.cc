@@ -97,8 +97,8 @@ Task<Status> RemovalHandlers::RenameOverChangedDirectory(Request& request, const
 }
 
 bool RemovalHandlers::NeedsNewLookups(const CallRecord& call, const Change& change) const {
-  return !call.HasLookedUpAllNames(change) || kernel_cache_.IsCached(change.removed) ||
-         (change.source && kernel_cache_.IsCached(*change.source));
+  return !call.HasLookedUpAllNames(change) || kernel_cache_.IsCachedForThread(change.removed, call.GetThread()) ||
+         (change.source && kernel_cache_.IsCachedForThread(*change.source, call.GetThread()));
 }
 
 void RemovalHandlers::RequestRetry(Request& request, Change change) {

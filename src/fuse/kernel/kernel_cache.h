@@ -153,6 +153,8 @@ class KernelCache final : public CacheObserver {
 
   // Whether the kernel may use the dentry without a lookup.
   bool IsCached(const EntryKey& key) const;
+  // The same for the call of the running request of `thread`, whose earlier lookup may have ended the grant.
+  bool IsCachedForThread(const EntryKey& key, pid_t thread) const;
 
   // Precedes the reply to a lookup of `key` by `thread`, and makes it the last one to set the dentry's timeout, to 0.
   Task<> PrepareToEndGrant(EntryKey key, pid_t thread);

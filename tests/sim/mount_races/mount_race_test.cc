@@ -17,6 +17,7 @@ namespace {
 using testing::AllOf;
 using testing::AnyOf;
 using testing::Combine;
+using testing::Contains;
 using testing::Each;
 using testing::Gt;
 using testing::SizeIs;
@@ -199,6 +200,74 @@ INSTANTIATE_TEST_SUITE_P(All, RenameRaceTest,
                          Combine(testing::Bool(), Values("a/y", "b/x"),
                                  Values(History::kNone, History::kCached, History::kAbsentAndCached, History::kReplaced,
                                         History::kFailedReverse)));
+
+// In the retry of a RENAME_NOREPLACE of `a/x` to `b/x`, the kernel has the dentry of an earlier file `b/x`. So it looks
+// up the target twice, and the first result seems to end the call.
+class RepeatedLookupTest : public testing::Test {
+ protected:
+  // Another mount unlinks `removed_path` at each step of the retry in turn. Returns the errno of each rename.
+  std::vector<int> RaceWithUnlink(const std::string& removed_path) {
+    for (std::vector<int> results;;) {
+      world_.RunFor(kRecoveryTime);
+      const std::string root = std::to_string(++Cluster::Get().name_count);
+      CreateCachedSource(root);
+      const auto result = world_.Start(renamer_.StartRename(root + "/a/x", root + "/b/x", RENAME_NOREPLACE));
+      PauseBeforeRetry();
+      size_t step_count = 0;
+      renamer_.thread.draw_delay = [&] { return step_count++ == results.size() ? kShortDelay : 0s; };
+      ReplaceFileWithDentry(root + "/b/x");
+      EXPECT_TRUE(world_.RunUntil([&] { return step_count > results.size() || result->has_value(); }));
+      EXPECT_EQ(other_.Unlink(root + removed_path), 0);
+      EXPECT_TRUE(world_.RunUntil([&] { return result->has_value(); }));
+      renamer_.thread.draw_delay = nullptr;
+      if (step_count <= results.size()) return results;
+      results.push_back(**result);
+    }
+  }
+
+ private:
+  void CreateCachedSource(const std::string& root) {
+    for (const char* path : {"", "/a", "/b"}) ASSERT_EQ(other_.Create(root + path, S_IFDIR), 0);
+    ASSERT_EQ(other_.Create(root + "/a/x", S_IFREG), 0);
+    for (int index = 0; index < 4; ++index) ASSERT_EQ(neighbor_.Stat(root + "/a/x"), 0);
+  }
+
+  // The first attempt fails with ESTALE, because its source is cached.
+  void PauseBeforeRetry() {
+    ASSERT_TRUE(world_.RunUntil([&] {
+      return absl::StrContains(renamer_.model.GetConnection().DescribePendingRequest(),
+                               fmt::format("opcode {}", static_cast<int>(FUSE_RENAME2)));
+    }));
+    bool is_paused = false;
+    renamer_.thread.draw_delay = [&] {
+      is_paused = renamer_.model.GetDentries().GetRenameLock().IsFree();
+      return is_paused ? kShortDelay : 0s;
+    };
+    EXPECT_TRUE(world_.RunUntil([&] { return is_paused; }));
+    renamer_.thread.draw_delay = nullptr;
+  }
+
+  void ReplaceFileWithDentry(const std::string& path) {
+    EXPECT_EQ(other_.Create(path, S_IFREG), 0);
+    EXPECT_EQ(neighbor_.Stat(path), 0);
+    EXPECT_EQ(other_.Unlink(path), 0);
+    EXPECT_EQ(other_.Create(path, S_IFREG), 0);
+  }
+
+  World& world_ = Cluster::Get().world;
+  Thread renamer_{Cluster::Get().GetMount(/*cache_file_names=*/true)};
+  Thread neighbor_{Cluster::Get().GetMount(/*cache_file_names=*/true)};
+  Thread other_{Cluster::Get().GetOtherMount()};
+};
+
+TEST_F(RepeatedLookupTest, RenameSucceedsIfTheTargetIsRemovedBetweenItsLookups) {
+  EXPECT_THAT(RaceWithUnlink("/b/x"), AllOf(Contains(0), Each(AnyOf(0, EEXIST))));
+}
+
+// An expected failure, which README.md lists: the correct results are ENOENT and EEXIST.
+TEST_F(RepeatedLookupTest, GivesEstaleIfTheSourceIsRemovedBetweenTheLookups) {
+  EXPECT_THAT(RaceWithUnlink("/a/x"), AllOf(Contains(ESTALE), Each(AnyOf(ENOENT, EEXIST, ESTALE))));
+}
 
 TEST(OpenRaceTest, DescriptorShowsTheModeThatWasSetDuringItsOpen) {
   World& world = Cluster::Get().world;
