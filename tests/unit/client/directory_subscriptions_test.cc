@@ -63,6 +63,20 @@ TEST_F(DirectorySubscriptionsTest, FindsANameThatAnotherClientAddedBetweenTwoLea
   EXPECT_EQ(LookUp("other"), pb::OK);
 }
 
+// The repeated traversal of a directory would get a longer lease than the subscription that it starts.
+TEST_F(DirectorySubscriptionsTest, FindsANameThatAnotherClientAddedAfterALateResponseToATraversal) {
+  EXPECT_OK(Run(first_, first_->CreateDirectory(root_, directory_, "child", 0755)));
+  world_.GetFabric().SetDelayFunction([this](const sim::Message& message) -> Duration {
+    return message.method == methods::kLookup.id && &message.target == first_.process ? 700ms : 0ms;
+  });
+  EXPECT_OK(Run(first_, first_->LookupForTraversal(root_, directory_, "child")));
+  world_.GetFabric().SetDelayFunction([](const sim::Message&) { return Duration::zero(); });
+  world_.RunFor(config_.lease_duration - 200ms);
+  AddName(second_, "other");
+  EXPECT_OK(Run(first_, first_->GetAttributes(root_, directory_)));  // Renews the session lease.
+  EXPECT_EQ(LookUp("other"), pb::OK);
+}
+
 TEST_F(DirectorySubscriptionsTest, ManyMissesInAnExistingDirectoryNeedFewRequests) {
   directory_ = CreateDirectory(second_, "existing", kFirstShard);
   AddName(second_, "present");
