@@ -11,6 +11,7 @@ All are from reading, unless the row says otherwise.
 | Effect | Where |
 | --- | --- |
 | Observed with [3,000 mounts](main-job-3000-mounts.md): on client hosts with 50 to 62% steal time, calls took up to 30 s and gave `EAGAIN`. One read gave `ETIMEDOUT` after a burst of writes. Appends to one file timed out in two earlier runs, but not in eight later ones. | `session.cc`, `reply_preparer.cc` |
+| Observed in seed 5005062 of `firn_sim`: an archive request for a released file asked the frozen archive nodes about its copies while its shard changed leaders, and took 2.1 s. The check allows 2 s, because it assumes that this request needs no archive node | `promises.cc` |
 | `firn find --unused-for` follows the atime and the mtime, so it lists a file that was only read through a mapping for the whole period, and a fresh copy by `cp -p` | `docs/users/using-firn.md` |
 | The change log orders two shards' records by their clocks, and has no record of a cross-shard change that was planned before `register` enabled it. It has not run on a full metadata disk | `change-log.md` |
 | A takeover restarts a waiting read's `restore_timeout`, and an `hsm cancel` during the pause can miss that read. Observed: a pause of 2.1 s with a million directories, on a loaded machine | `takeover.md` |

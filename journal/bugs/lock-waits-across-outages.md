@@ -1,6 +1,7 @@
 # Open: a call that waits for a kernel lock in an outage takes over 30 s
 
-**Found by** two seeds of `firn_mount_sim --split`, without takeovers. Later changes shift the seeds.
+**Found by** two seeds of `firn_mount_sim --split`, without takeovers. Later changes shift the seeds. A `rename` also took over 30 s in 1 of 2,000 seeds without options and in
+1 of 1,000 with `--split --takeovers`; those traces were not read.
 
 | Seed | Trace |
 | --- | --- |
