@@ -445,3 +445,60 @@ firn held=7568 wrong=0 failed=0 stale=0 slowest=59 9000=1.52/12.7/59.3 4500=0.88
  machine us 4158: busy 2141 idle 2016 steal 1
 moosefs held=26000 wrong=0 failed=0 stale=0 slowest=169 26000=0.87/4.55/39.1 29000=0.93/11.3/185 exit=0
 ```
+
+## The standard size with 0.4.0
+
+2027-01-10, `959ae16` (`new`) against `11d5863` (`old`) and default MooseFS (`mfs`), all with the `campaign` of `959ae16`, on 32 AMD EPYC cores with Linux 6.18.
+The commands are in `docs/performance.md`. `old` had `--bytes 2560MiB` and two steps, at the same bandwidth. Steps took 30 s, and each run had a random seed.
+These are all the runs, in order. None had a wrong or stale answer or a failed call. `959ae16` precedes the classes and the last fixes of 0.4.0.
+
+| Held, operations/s | 4 mounts | 32 mounts |
+| --- | --- | --- |
+| `959ae16` | 15,000; 13,000; none | 8,000; 8,000; 8,000 |
+| `11d5863` | 4,000; none; 6,000 | 1,500; none; none |
+| MooseFS | 26,000; 29,000; 29,000 | 6,000; 29,000; 29,000 |
+
+- **With 4 mounts, stalls decide the p99, and their cause is unknown.** The p50 stays at 1.0 to 1.3 ms at every rate, while the slowest call of a step takes 76 to 949 ms on a quiet host.
+  With 32 mounts it stays under 100 ms. Renames have the longest tail, which fits a queue at a mount's rename lock. Trace one of these stalls before any redesign.
+- The first step missed in all runs with 4 mounts, and in one with 32. It has cold caches and follows the release of the dataset; I did not separate the two.
+- MooseFS was not offered more than 29,000/s, so the ratios of 0.45 and 0.28 are upper bounds. The first version, `307c98b`, was not run again; it held 5,657/s above.
+
+`cpu_wait_s` is the time that the virtual CPUs waited for the host's during the three lines below it. `steal` is each step's steal time in us for each operation; where it has fewer values than steps, the others printed none.
+
+```text
+11d5863 run 1: wall_s=498 cpu_wait_s=1501
+old-4 held=4000 slowest=122 4000=1.48/7.02/27.2 6000=2.18/14.6/122 restore=89.7/64.0 steal=19,73
+old-32 held=1500 slowest=166 1500=2.49/9.47/41.4 2500=2.97/20.4/166 restore=96.0/64.0 steal=34,35
+mfs-32 held=6000 slowest=7649 6000=0.74/2.34/5.68 14000=7.34/50.1/262 22000d=399/1522/7444 26000d=2576/5524/10718 29000d=2785/7531/11664 steal=1,645,531,502,481
+959ae16 run 1: wall_s=606 cpu_wait_s=414
+new-4 held=15000 slowest=387 8000=1.31/14.0/238 11000=1.12/7.40/79.5 13000=1.15/10.1/334 15000=1.09/9.67/387 restore=154.2/102.6 stat=0.66/5.43/30.7/168 create=1.81/11.5/91.3/171 rename=2.45/27.4/319/387 unlink=1.66/11.7/104/172 steal=50,8,7,2
+new-32 held=8000 slowest=78 4000=1.86/7.01/18.6 6000=1.60/5.99/14.5 8000=1.76/6.82/35.9 10000=2.17/11.3/78.4 restore=131.4/102.2 stat=1.25/4.64/7.20/19.5 create=2.53/7.30/14.4/30.3 rename=3.44/9.88/17.2/35.9 unlink=2.37/7.27/13.3/19.3 steal=2,1,2,2
+mfs-4 held=26000 slowest=1223 6000=0.61/2.19/6.55 14000=0.61/2.27/19.0 22000=0.76/3.75/21.7 26000=0.86/6.15/108 29000=1.63/336/1354 steal=4,2,3,3,37
+11d5863 run 2: wall_s=434 cpu_wait_s=480
+old-4 held=0 slowest=3063 4000=3.93/507/2803 6000=5.05/723/3098 restore=100.2/64.7 steal=1213,668
+old-32 held=0 slowest=246 1500=3.32/36.7/118 2500=5.75/67.1/246 restore=92.5/64.4 steal=1108,921
+mfs-32 held=29000 slowest=34 22000=1.07/7.76/33.8 26000=1.30/5.61/20.9 29000=1.47/6.10/24.6 steal=10
+959ae16 run 2: wall_s=493 cpu_wait_s=10.8
+new-4 held=13000 slowest=949 8000=1.03/15.9/92.7 11000=1.00/6.63/76.1 13000=1.03/8.16/119 15000=1.33/57.6/949 restore=130.4/101.8 stat=0.64/4.63/19.9/64.1 create=1.74/9.48/37.8/76.7 rename=2.35/17.1/75.8/119 unlink=1.59/9.09/31.7/75.4 steal=1,1,1,6
+new-32 held=8000 slowest=92 4000=2.03/16.3/92.4 6000=1.76/6.74/18.5 8000=1.78/7.02/29.1 10000=2.34/14.4/72.9 restore=131.4/102.3 stat=1.27/4.63/6.93/16.9 create=2.57/7.46/11.8/25.1 rename=3.51/9.86/15.3/25.3 unlink=2.42/7.40/12.3/29.1 steal=4,2,2,4
+mfs-4 held=29000 slowest=79 22000=0.67/3.09/16.6 26000=0.75/5.25/80.0 29000=0.81/4.75/28.6 steal=1
+11d5863 run 3: wall_s=380 cpu_wait_s=8.9
+old-4 held=6000 slowest=128 4000=1.26/6.30/26.7 6000=1.72/9.00/128 restore=81.0/64.3 steal=2,3
+old-32 held=0 slowest=68 1500=2.44/10.3/61.2 2500=2.60/13.7/68.2 restore=77.9/64.6 steal=7,50
+mfs-32 held=29000 slowest=24 22000=1.32/5.98/24.4 26000=1.75/7.40/21.0 29000=1.89/7.53/22.5 steal=1
+959ae16 run 3: wall_s=502 cpu_wait_s=14.5
+new-4 held=0 slowest=881 8000=1.14/12.3/81.7 11000=1.21/29.0/355 13000=1.13/11.1/227 15000=1.22/20.2/881 restore=135.1/102.1 steal=6,12,4,4
+new-32 held=8000 slowest=61 4000=1.89/7.25/15.6 6000=1.70/6.51/19.8 8000=1.72/6.61/23.1 10000=2.07/11.1/60.9 restore=130.5/102.6 stat=1.21/4.60/6.99/19.0 create=2.49/6.92/10.5/17.0 rename=3.38/9.00/13.8/22.1 unlink=2.31/6.76/10.6/23.1 steal=2,2,2,1
+mfs-4 held=29000 slowest=92 22000=0.62/2.60/13.9 26000=0.73/4.68/91.6 29000=0.82/4.92/34.5 steal=1
+```
+
+Earlier that day, `86f512a` ran three steps at the standard size, with the bandwidth that `campaign` derives for 90 s. The host disturbed all runs with 4 mounts.
+
+```text
+cpu_wait_s=51 mfs-4 held=0 26000=1.07/31.0/873 29000=1.12/42.4/822 steal=38,15
+cpu_wait_s=475 new-4 held=0 12000d=1095/2824/5533 14000d=2720/4471/7633 16000d=3090/6930/9653 restore=122.9/98.7 steal=457,421,388
+cpu_wait_s=1.0 mfs-durable-4 held=4500 3500=1.98/4038/7685 4500=1.53/8.55/29.7 steal=1,1
+cpu_wait_s=250 new-4 held=0 12000=1.84/61.8/785 14000=3.66/655/1349 16000=57.3/1158/2243 restore=129.7/98.2 steal=168,215,177
+cpu_wait_s=11 new-32 held=0 8000=2.20/15.3/73.4 10000=2.40/13.3/67.1 12000=3.41/27.6/240 restore=137.1/97.8 steal=4,2,3
+cpu_wait_s=106 new-4 held=0 12000=1.77/63.5/889 14000=1.52/22.6/722 16000=1.67/50.3/713 restore=124.6/97.9 steal=158,58,50
+```

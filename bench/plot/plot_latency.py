@@ -12,12 +12,12 @@ OUTPUT_PATH = Path(__file__).parents[2] / "docs" / "main-job-latency.svg"
 COLORS = {"Firn 0.4.0": "#0072b2", "Firn 0.3.0": "#777777", "MooseFS": "#d55e00"}
 MOUNT_COUNTS = (4, 32)
 RATE_TICKS = range(0, 30001, 5000)
-LATENCY_TICKS_MS = (1, 3, 10, 30, 100, 300, 1000)
+LATENCY_TICKS_MS = (1, 10, 100, 1000, 10000)
 P99_LIMIT_MS = 10
 
 # In pixels. The origin of a panel is its upper left corner.
 PANEL_WIDTH, PANEL_HEIGHT = 370, 280
-LEFT_MARGIN, TOP_MARGIN, BOTTOM_MARGIN, PANEL_GAP = 70, 35, 85, 55
+LEFT_MARGIN, TOP_MARGIN, BOTTOM_MARGIN, PANEL_GAP = 80, 35, 85, 70
 WIDTH = LEFT_MARGIN + len(MOUNT_COUNTS) * (PANEL_WIDTH + PANEL_GAP) - PANEL_GAP // 2
 HEIGHT = TOP_MARGIN + PANEL_HEIGHT + BOTTOM_MARGIN
 
@@ -28,12 +28,19 @@ class Step:
     mount_count: int
     rate: int
     p99_ms: float
+    is_disturbed: bool
 
 
 def read_steps() -> list[Step]:
     with DATA_PATH.open(newline="") as file:
         return [
-            Step(row["system"], int(row["mount_count"]), int(row["rate"]), float(row["p99_ms"]))
+            Step(
+                row["system"],
+                int(row["mount_count"]),
+                int(row["rate"]),
+                float(row["p99_ms"]),
+                row["is_disturbed"] == "1",
+            )
             for row in csv.DictReader(file)
         ]
 
@@ -69,22 +76,23 @@ def draw_axes(title: str) -> list[str]:
 
 
 def draw_series(steps: list[Step], color: str) -> list[str]:
-    """Draws a dot for each step, and a line through the median at each rate."""
-    rates = sorted({step.rate for step in steps})
-    medians = [statistics.median(step.p99_ms for step in steps if step.rate == rate) for rate in rates]
+    """Draws a dot for each step, and a line through the median of the undisturbed steps at each rate."""
+    undisturbed = [step for step in steps if not step.is_disturbed]
+    rates = sorted({step.rate for step in undisturbed})
+    medians = [statistics.median(step.p99_ms for step in undisturbed if step.rate == rate) for rate in rates]
     points = " ".join(f"{compute_x(rate)},{compute_y(median)}" for rate, median in zip(rates, medians, strict=True))
-    return [
-        f'<polyline points="{points}" fill="none" stroke="{color}" stroke-width="2"/>',
-        *(
-            f'<circle cx="{compute_x(step.rate)}" cy="{compute_y(step.p99_ms)}" r="3" fill="{color}"/>'
-            for step in steps
-        ),
-    ]
+    elements = [f'<polyline points="{points}" fill="none" stroke="{color}" stroke-width="2"/>']
+    for step in steps:
+        style = f'stroke="{color}" fill="{"white" if step.is_disturbed else color}"'
+        elements.append(f'<circle cx="{compute_x(step.rate)}" cy="{compute_y(step.p99_ms)}" r="3" {style}/>')
+    return elements
 
 
 def draw_legend() -> list[str]:
     y = HEIGHT - 14
-    elements = [draw_text(WIDTH - 20, y, "Dots: runs. Lines: medians. Dashed: the limit.", 'text-anchor="end"')]
+    elements = [
+        draw_text(WIDTH - 20, y, "Dots: runs, hollow if disturbed. Lines: medians of the others.", 'text-anchor="end"')
+    ]
     for index, (system, color) in enumerate(COLORS.items()):
         x = LEFT_MARGIN + 130 * index
         elements.append(f'<path d="M{x} {y - 4}h22" stroke="{color}" stroke-width="3"/>')
