@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from support.client_load import ClientLoad
+from support.client_load import ClientLoad, run_phase
 from support.metrics import find_free_address, scrape_metrics
 from support.processes import get_resident_bytes
 from support.waiting import start_call, wait_until
@@ -34,6 +34,16 @@ def create_memory_gauges(cluster):
     return [lambda address=address: scrape_metrics(address)["firn_heap_bytes"] for address in addresses]
 
 
+def count_remaining_leases(initial_status, status):
+    """Counts the leases of `initial_status` on the shards whose term is the same in `status`. A new leader has none."""
+
+    def get_term(shard):
+        return max(replica.get("term", 0) for replica in shard["replicas"])
+
+    pairs = zip(initial_status["shards"], status["shards"], strict=True)
+    return sum(initial.get("leases_granted", 0) for initial, shard in pairs if get_term(initial) == get_term(shard))
+
+
 @pytest.mark.load
 @pytest.mark.timeout(1800)
 def test_unlinked_files_leave_no_leases_and_no_memory(stopped_cluster, is_full_size):
@@ -45,33 +55,45 @@ def test_unlinked_files_leave_no_leases_and_no_memory(stopped_cluster, is_full_s
     cluster.start_all(shards=SHARD_COUNT, lease_duration="1h", **memory_options)
     memory_gauges = create_memory_gauges(cluster)
     sizes = {"clients": client_count, "files_per_round": files_per_round, "live_files": live_count}
-    load = ClientLoad(cluster, "churn", readers=2, threads=4 if is_full_size else 2, **sizes)
+    # In a failover a client may connect to all 8 servers, so 3,000 clients in one process need 24,000 descriptors.
+    part_count = 2 if is_full_size else 1
+    loads = [
+        ClientLoad(cluster, "churn", readers=2, threads=2, parts=part_count, part=part, **sizes)
+        for part in range(part_count)
+    ]
 
     def count_leases():
         return cluster.get_status()["locks"]["granted"]
 
-    load.wait_for_phase("connected")
-    assert cluster.get_status()["locks"]["sessions"] >= client_count * SHARD_COUNT
-    lease_counts = [count_leases()]
+    def count_file_leases():
+        """Leaves out the leases on directories, which the clients take only when they connect."""
+        status = cluster.get_status()
+        return status["locks"]["granted"] - count_remaining_leases(initial_status, status)
+
+    for load in loads:
+        load.wait_for_phase("connected")
+    initial_status = cluster.get_status()
+    assert initial_status["locks"]["sessions"] >= client_count * SHARD_COUNT
+    lease_counts = [initial_status["locks"]["granted"]]
     memory_sizes = []
     for _ in range(2):
-        phase = start_call(load.run_phase, "round")
+        phase = start_call(run_phase, loads, "round")
         wait_until(lambda: lease_counts.append(count_leases()) or phase.done(), "a round", 800, interval=0.5)  # noqa: B023
         phase.result()
         memory_sizes.append([measure_memory() for measure_memory in memory_gauges])
     # A client that has answered late gets no leases for some seconds, which would leave the unlinks less to revoke.
     deadline = time.monotonic() + 60
-    while (cached_count := count_leases()) < lease_counts[0] + 1.9 * live_count and time.monotonic() < deadline:
+    while (cached_count := count_file_leases()) < 1.9 * live_count and time.monotonic() < deadline:
         time.sleep(4)
-        load.run_phase("reopened", command="reopen")
-    load.run_phase("unlinked")
+        run_phase(loads, "reopened", command="reopen")
+    run_phase(loads, "unlinked")
     final_count = count_leases()
-    print(f"leases: {lease_counts[0]} at first, at most {max(lease_counts)}, {cached_count}, then {final_count}")
+    print(f"leases: {lease_counts[0]} first, at most {max(lease_counts)}, {cached_count} on files, then {final_count}")
     print(f"bytes of memory after each round: {memory_sizes}")
 
-    assert load.wait_for_report()["verified_file_count"] == 2 * files_per_round
+    assert sum(load.wait_for_report()["verified_file_count"] for load in loads) == 2 * files_per_round
     assert max(lease_counts) < SHARD_COUNT * LEASE_LIMIT_PER_SHARD
-    assert cached_count >= lease_counts[0] + 1.9 * live_count
+    assert cached_count >= 1.9 * live_count
     # Each mount may have taken a lease on the root directory.
     assert final_count <= lease_counts[0] + len(cluster.mounts)
     for first_size, second_size in zip(*memory_sizes, strict=True):

@@ -18,12 +18,19 @@ class ClientLoad:
     def wait_for_phase(self, name):
         assert self._process.stdout.readline() == f"{name}\n"
 
-    def run_phase(self, name, command=""):
+    def send_command(self, command):
         print(command, file=self._process.stdin, flush=True)
-        self.wait_for_phase(name)
 
     def wait_for_report(self, expected_exit_status=0):
         output, _ = self._process.communicate()
         print(output)
         assert self._process.returncode == expected_exit_status
         return json.loads(self._report_path.read_text())
+
+
+def run_phase(loads, name, command=""):
+    """Runs the phase `name` in all of `loads` at once."""
+    for load in loads:
+        load.send_command(command)
+    for load in loads:
+        load.wait_for_phase(name)
