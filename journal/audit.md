@@ -694,4 +694,4 @@ Neither found a loss, a stale answer or an exceeded bound, and none of 381,724 r
 | G3: a metadata node's descriptors rose from 303 to 456 | It was restarted several times, and each start begins near 200. The node that kept running had 445, 447 and 467 |
 
 The check was not changed, so it can report such descriptors again. **The memory of the metadata node that kept running rose in every quarter**: 112, 144, 156 and
-174 MiB, which is just within the limit. The cause was not analysed.
+174 MiB, which is just within the limit. With small caches it stays flat; see [final-runs.md](final-runs.md#the-metadata-nodes-memory-in-the-audit).

@@ -30,13 +30,37 @@ The code was 928dbb06 but for unrelated changes. Each test ran once, unless the 
 | `test_many_clients.py`: a failover under 3,000 clients | 104 | Passed, with no failed call and at most 3,336 descriptors in a server. The file's tests of overload and of the main job passed too |
 | `test_many_clients.py`: leases of 2 million unlinked files | 146 at the end | **Failed**: the load generator ran out of descriptors |
 | The same, to find that cause | 77 to 462 | **Failed** at its precondition: 86,425 leases before the last unlinks, where it needs 107,002 |
+| The corrected test, with classes and resident quotas | About 110 to 340 | Passed: at most 111,440 leases, 95,091 on files before the last unlinks, and the initial 12,002 after them. Memory grew by 3.1 to 5.0% over the second million. No leader moved, so the earlier precondition held too |
 
-In the first of those two runs the starved leaders moved. A client that refreshes its cluster map connects to the data and archive nodes too, as the
-second run's sockets showed. So 3,000 clients in one process can need 24,000 descriptors, and the machine's hard limit was 20,000.
+In the second run all 2 million files were verified, the leases peaked at 111,646 and ended at 6,002, and each server's memory fell slightly over the second million.
 
-In the second run a leader logged many clients as slow, and a slow client gets no leases. All 3,000 share four threads, so starvation is the likely
-cause, but no run on an idle machine has confirmed that. The figures that the test exists for were within its limits: all 2 million files were verified, the
-leases peaked at 111,646 and ended at 6,002, and each server's memory fell slightly over the second million.
+### Why the lease test failed
+
+No product change was found. Starvation moves leaders and makes clients slow, and the test did not allow for moved leaders.
+
+| Cause | Evidence | Change |
+| --- | --- | --- |
+| The precondition counted the 3,000 leases on each shard's directory. A new leader has none, and the clients take them only when they connect. After failovers of two shards, at most 106,002 of the required 107,002 can exist | The second run ended with 6,002 of its initial 12,002. With 300 clients and three moved shards, the count stayed at 10,256 of 10,702 for a minute, with no slow client | The test requires the same 95,000 leases on files, and subtracts only the initial leases of shards whose term is unchanged. That reproducer then counted 9,935 of the required 9,500 |
+| A client whose calls fail for 0.7 s asks three servers for the cluster map, other ones each time. So 3,000 clients can need 24,000 descriptors, and the hard limit of a process was 20,000 | The connections do not leak: one that is unused for 60 to 120 s is closed. In the second run the count went from 9,050 to 10,921 and back to 9,040 | At full size the same clients and four threads run in two processes |
+| A slow client gets no leases. Each generator thread serves 750 clients | In the third run up to 2,068 clients were slow at once. While none was, the median count was 110,548 | None |
+
+The first cause explains at most 6,000 of the 20,577 leases that the second run lacked. The rest were slow clients or a failover just before the count; its logs do not say which.
+By reading, a shard sends 256 probes at each check, and a client needs 32 timely checks. So 3,000 slow clients need about 38 s to recover, of the 60 s that the test
+waits. In the third run their number fell from 1,841 to 374 in 13 s. The test can still miss its precondition on an overloaded machine. The change of the test has had no second reader.
+
+## The metadata node's memory in the audit
+
+It rose from 112 to 174 MiB in 21 minutes with the default `store_memory_limit` of 512 MiB. That allows each of the 8 shards 4 MiB of recent keys and a memory table of 4 to 16 MiB, and
+the node a block cache of 16 MiB plus three times its files. These fill slowly under the audit's load. The same seed was repeated with a limit of 16 MiB, so that they fill at once.
+Medians of the node that kept running, in MiB, for successive periods of 200 s in one run:
+
+| | 1 | 2 | 3 | 4 | 5 |
+| --- | --- | --- | --- | --- | --- |
+| Resident | 85 | 96 | 95 | 95 | 95 |
+| `firn_heap_bytes` | 38 | 45 | 44 | 44 | 45 |
+
+So the growth was the stores' bounded caches. A leak outside them of over 1 or 2 MiB in 10 minutes would have shown; a slower one is not excluded. No run with the default limit
+was long enough to level off. This run was interrupted before its history was checked.
 
 ## A fresh clone
 

@@ -28,8 +28,8 @@ All are from reading, unless the row says otherwise.
 | A detached or covered mount gives `EIO` for a shortened file if it is read-only or the caller is untraceable | `docs/users/errors.md` |
 | Of a 32-bit program's calls the mount recognizes only `lseek` and `ftruncate`, and only on x86 | |
 | A queued restore ignores a rejected copy whose node returns on its right disk. An archive node that cannot sync its catalog blocks all purges. A mount without data nodes keeps an exited holder's lock | |
-| Observed in an hour's audit of 3a323a2, and not analysed: `fstat` of a directory showed its own mount's `chmod` instead of another mount's concurrent one. A write to a file that still had its name gave `ESTALE`. So did an `open` of a name that was being replaced; `bugs/retry-not-recognized.md` has two probable causes, both fixed. Five releases gave `EAGAIN` at one moment, perhaps by `bugs/dead-session-across-failovers.md`. The first three did not recur in 4.5 million calls under 339 faults. The memory of two metadata nodes, the archive nodes' threads and the number of directories grew beyond the audit's limits. In half an hour at 389a1f61 they stayed within them, but one metadata node's memory still rose in every quarter | `audit.md` |
-| Observed at full size, in all three runs at a load average of 100 or more: `test_unlinked_files_leave_no_leases_and_no_memory` reached too few leases, or its generator ran out of descriptors. This version has not run it on an idle machine | `final-runs.md` |
+| Observed in an hour's audit of 3a323a2, and not analysed: `fstat` of a directory showed its own mount's `chmod` instead of another mount's concurrent one. A write to a file that still had its name gave `ESTALE`. So did an `open` of a name that was being replaced; `bugs/retry-not-recognized.md` has two probable causes, both fixed. Five releases gave `EAGAIN` at one moment, perhaps by `bugs/dead-session-across-failovers.md`. The first three did not recur in 4.5 million calls under 339 faults. The memory of two metadata nodes, the archive nodes' threads and the number of directories grew beyond the audit's limits. In half an hour at 389a1f61 they stayed within them, but one metadata node's memory still rose in every quarter. With small caches it stayed flat for 13 minutes | `audit.md`, `final-runs.md` |
+| A shard restores the leases of about 100 slow clients a second, so 3,000 need half a minute. On an overloaded machine `test_unlinked_files_leave_no_leases_and_no_memory` can therefore reach too few leases. In a failover of over 0.7 s, clients also connect to the data and archive nodes (observed) | `final-runs.md` |
 | An untraceable caller's `RWF_APPEND` is missed if a `stat` corrects the kernel's size just after the write has begun | |
 | `test_calls_on_names_end_behind_each_holder_in_an_outage` has failed at load averages of several hundred, without a known cause. The last failure was followed by 28 passes under such load | |
 | A `chmod` behind five or more `fsync` calls that wait for another mount's buffer gives `EAGAIN`. A writer that is paused for 1.4 s beside such a call gets `ETIMEDOUT` at its close (observed) | |
