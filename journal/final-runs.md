@@ -30,7 +30,7 @@ The code was 928dbb06 but for unrelated changes. Each test ran once, unless the 
 | `test_many_clients.py`: a failover under 3,000 clients | 104 | Passed, with no failed call and at most 3,336 descriptors in a server. The file's tests of overload and of the main job passed too |
 | `test_many_clients.py`: leases of 2 million unlinked files | 146 at the end | **Failed**: the load generator ran out of descriptors |
 | The same, to find that cause | 77 to 462 | **Failed** at its precondition: 86,425 leases before the last unlinks, where it needs 107,002 |
-| The corrected test, with classes and resident quotas | About 110 to 340 | Passed: at most 111,440 leases, 95,091 on files before the last unlinks, and the initial 12,002 after them. Memory grew by 3.1 to 5.0% over the second million. No leader moved, so the earlier precondition held too |
+| The corrected test, with classes and resident quotas | 115 to 369 | Passed: at most 111,440 leases, 95,091 on files before the last unlinks, and the initial 12,002 after them. Memory grew by 3.1 to 5.0% over the second million. No leader moved, so the earlier precondition held too |
 
 In the second run all 2 million files were verified, the leases peaked at 111,646 and ended at 6,002, and each server's memory fell slightly over the second million.
 
