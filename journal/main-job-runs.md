@@ -502,3 +502,9 @@ cpu_wait_s=250 new-4 held=0 12000=1.84/61.8/785 14000=3.66/655/1349 16000=57.3/1
 cpu_wait_s=11 new-32 held=0 8000=2.20/15.3/73.4 10000=2.40/13.3/67.1 12000=3.41/27.6/240 restore=137.1/97.8 steal=4,2,3
 cpu_wait_s=106 new-4 held=0 12000=1.77/63.5/889 14000=1.52/22.6/722 16000=1.67/50.3/713 restore=124.6/97.9 steal=158,58,50
 ```
+
+One run of `48c7dd0`, which has the classes, with `--seed 7 --zipf-exponent 1.2 --max-depth 12 --archive-bandwidth 6MiB`:
+
+```text
+cpu_wait_s=3.0 new-4 held=8000 wrong=0 failed=0 8000=1.11/6.45/70.9 11000=1.19/10.7/285 13000=1.19/17.3/318 restore=112.0/84.6 steal=2,4,2
+```
