@@ -67,3 +67,20 @@ was long enough to level off. This run was interrupted before its history was ch
 At 389a1f61, `scripts/demo` passed at a load average of 530. Its output had six lines of cost counters after each step, which it now omits.
 The package of `scripts/package` was installed in private namespaces. With it, the steps of the deployment guide, without systemd, and the README's
 quick start worked outside the checkout. The compiler cache was warm and the build's Debian packages were already installed.
+
+## The repeat after the last fixes
+
+The first three rows ran on ecceb85d, which has classes and resident quotas, at load averages of 80 to 270. Two small fixes followed, for
+a lookup's lease term and a rename's retry. The simulators ran on 6d9f16f5, which has them.
+
+| Check | Result |
+| --- | --- |
+| The [independent record](final-check.md), all 12 scenarios | 803,087 calls, no violation. The slowest took 2.0 s, and 17.0 s in the outages |
+| The 187 reproducers | 179 pass. The other eight are those above, without the corrupt table and the `chown` |
+| The audit, seed 50403, 30 minutes | 3,258,100 calls under 257 faults, and resources within their limits. One violation of A3: `ESTALE` from a writer whose mount was paused for 35 s while another mount deleted its file. The manual gives that error; the check does not allow it, and was not changed |
+| `firn_sim`: 12,000 new seeds, 4,000 with `--split`, 2,000 each with `--backend` and `--disks` | Two fail. In 6030773 two faults of the back end overlap, and an intact copy is marked as bad: a known issue. 6041888 is probably a fault of the check |
+| `firn_mount_sim`: 4,000 new seeds, and 2,000 with `--split --takeovers` | In three, a queued call takes over 30 s: a known issue |
+
+Before these fixes the same numbers of other seeds had 8 and 24 failures. They led to seven fixes of the product, more than the
+audits, the record and the reproducers together, for about three core-hours. A further 12,000 seeds found the stale lookup. CTest's fixed seeds had passed throughout, so run new ones after
+each change of a protocol.

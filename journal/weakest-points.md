@@ -2,7 +2,7 @@
 
 2027-01-10. The README's known issues list each open fault that has a test. Each `bugs/*.md` here has one fix. `docs/performance.md`
 and `docs/scale.md` say which of their figures are from earlier versions. [audit.md](audit.md) has every audit run, and
-[final-runs.md](final-runs.md) and [final-check.md](final-check.md) the other last runs of 0.4.0, which preceded classes and resident quotas.
+[final-runs.md](final-runs.md) and [final-check.md](final-check.md) the other last runs of 0.4.0.
 
 ## Faults without a test
 
@@ -12,6 +12,8 @@ All are from reading, unless the row says otherwise.
 | --- | --- |
 | Observed with [3,000 mounts](main-job-3000-mounts.md): on client hosts with 50 to 62% steal time, calls took up to 30 s and gave `EAGAIN`. One read gave `ETIMEDOUT` after a burst of writes. Appends to one file timed out in two earlier runs, but not in eight later ones. | `session.cc`, `reply_preparer.cc` |
 | Observed in seed 5005062 of `firn_sim`: an archive request for a released file asked the frozen archive nodes about its copies while its shard changed leaders, and took 2.1 s. The check allows 2 s, because it assumes that this request needs no archive node | `promises.cc` |
+| Observed in seed 6041888 of `firn_sim --disks`: the check reports a diverged replica as not rebuilt, although its log shows the rebuild after 3 s. The check probably also compares a host that no longer has the shard | `fault_injector.cc` |
+| The audit refuses the documented `ESTALE` of a file that was deleted while its writer's mount was paused for over 30 s (observed once) | `check_calls.py` |
 | `firn find --unused-for` follows the atime and the mtime, so it lists a file that was only read through a mapping for the whole period, and a fresh copy by `cp -p` | `docs/users/using-firn.md` |
 | The change log orders two shards' records by their clocks, and has no record of a cross-shard change that was planned before `register` enabled it. It has not run on a full metadata disk | `change-log.md` |
 | A takeover restarts a waiting read's `restore_timeout`, and an `hsm cancel` during the pause can miss that read. Observed: a pause of 2.1 s with a million directories, on a loaded machine | `takeover.md` |
