@@ -31,6 +31,7 @@ CHECKED_CALLS = (
     NAMESPACE_CALLS | DATA_CHANGES | READS | {"firn", "increment", "getcwd", "read_tree", "read_size", "fill_quota"}
 )
 DEAD_MOUNT_ERRORS = frozenset({"ENOTCONN", "ECONNABORTED", NO_RETURN})
+TAKEOVER_MESSAGE = "has been replaced"
 # What another process's request or write can cause.
 RACE_MESSAGES = {
     "release": re.compile("No verified archive copy|Device or resource busy"),
@@ -69,10 +70,11 @@ class CallChecker:
         elif call.operation == "increment" and call.error == "EIO":
             is_allowed = any(fault.end - fault.start > SESSION_TIMEOUT for fault in own_faults)
         elif call.operation == "firn":
+            is_retryable = is_outage or self.may_lack_archive(call)
             is_allowed = (
                 is_mount_dead
-                or self.is_ended_by_takeover(call)
-                or is_command_result_allowed(call, is_outage or self.may_lack_archive(call))
+                or (self.is_ended_by_takeover(call) and is_interrupted_result_allowed(call, is_retryable))
+                or is_command_result_allowed(call, is_retryable)
             )
         else:
             is_allowed = call.error is None or self.is_race_error(call, calls_of_group)
@@ -82,8 +84,7 @@ class CallChecker:
     def is_ended_by_takeover(self, call: Call) -> bool:
         return (
             call.error is None
-            and any("has been replaced" in line for line in call.result.get("errors", ()))
-            and call.result["status"] == 75
+            and any(TAKEOVER_MESSAGE in line for line in call.result.get("errors", ()))
             and any(
                 f"{call.host}:{call.mount}" in fault.arguments.get("replaced_mounts", ())
                 and fault.start - self.clock_error < call.end
@@ -189,6 +190,14 @@ def is_command_result_allowed(call: Call, is_retryable: bool) -> bool:
         (race_pattern and race_pattern.search(line)) or (is_retryable and re.search("unavailable|timed out", line))
         for line in call.result["errors"]
     )
+
+
+def is_interrupted_result_allowed(call: Call, is_retryable: bool) -> bool:
+    """A command that a takeover has ended exits with 75, or with 1 if a path had failed before for an allowed cause."""
+    errors = [line for line in call.result["errors"] if TAKEOVER_MESSAGE not in line]
+    if call.result["status"] != 1 or not errors:
+        return bool(call.result["status"] == 75)
+    return is_command_result_allowed(dataclasses.replace(call, result=call.result | {"errors": errors}), is_retryable)
 
 
 def check_calls(calls: list[Call], faults: list[Call], clock_error: float) -> Iterator[Violation]:

@@ -209,6 +209,10 @@ def test_checker_allows_a_takeover_to_end_only_the_running_commands_of_its_mount
     assert count_violations(mount="/other") == count_violations(start=3, end=3) == 1
     assert count_violations(result=result | {"errors": ["unavailable"]}) == 1
     assert count_violations(result=result | {"status": 1}) == 1
+    raced = {"status": 1, "errors": ["file: No verified archive copy", *result["errors"]]}
+    assert count_violations(result=raced) == 0
+    assert count_violations(result=raced, mount="/other") == 1
+    assert count_violations(result=raced | {"errors": ["file: Input/output error", *result["errors"]]}) == 1
     for error in ("EAGAIN", "ETIMEDOUT", "ENOTCONN"):
         assert count_violations(operation="stat", error=error) == 1
 
