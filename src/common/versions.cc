@@ -19,13 +19,14 @@ constexpr auto kReleasedLevels = std::to_array<LevelFormats>({
     {6, 4, pb::COMMAND_VERSION_STAGING},            // kDataDisksLevel
     {6, 4, pb::COMMAND_VERSION_CHANGE_LOG},         // kChangeLogLevel
     {6, 4, pb::COMMAND_VERSION_CLASSES},            // kClassesLevel
+    {6, 5, pb::COMMAND_VERSION_FORMAT_5},           // kFormat5Level
 });
 
 // The highest wire version of the previous release, or 6 while that is higher.
 constexpr uint32_t kLowestWireVersion = 6;
 
 // From the previous release's highest version to this one's. Raise the highest with any change of a Transfer function.
-constexpr WireVersionRange kReleasedHandoverVersions = {1, 1};
+constexpr WireVersionRange kReleasedHandoverVersions = {1, 2};
 
 #ifdef FIRN_NEXT_RELEASE
 // For the executable firn-next, which stands for the next release in tests: a further level that raises each version.

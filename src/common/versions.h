@@ -24,6 +24,7 @@ inline constexpr FeatureLevel kStagingLevel = 6;
 inline constexpr FeatureLevel kDataDisksLevel = 7;
 inline constexpr FeatureLevel kChangeLogLevel = 8;
 inline constexpr FeatureLevel kClassesLevel = 9;
+inline constexpr FeatureLevel kFormat5Level = 10;
 
 // The formats that a cluster writes while a level is active.
 struct LevelFormats {
