@@ -65,6 +65,8 @@ enum class Table : char {
   kPolicy = 'U',    // See meta/state/policy_index.h.
   kPinTotal = 'N',  // uid, in 8 bytes -> bytes that the user has pinned
 
+  kImportedLine = 'J',  // directory hash, line hash -> empty; see pb::ImportedLines
+
   // For staging requests; see meta/state/stage_shares.h.
   kStage = 'V',       // uid, name -> StageRecord, on the registry's shard
   kStageShare = 'E',  // id -> StageShare
