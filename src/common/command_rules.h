@@ -69,6 +69,9 @@ inline constexpr Rule kRelocationsRenewRejectedCopies{pb::COMMAND_VERSION_FORMAT
 inline constexpr Rule kReplacedFilesFreeProjectQuota{pb::COMMAND_VERSION_FORMAT_4};
 inline constexpr Rule kRequestersMayCancel{pb::COMMAND_VERSION_FORMAT_4};
 
+inline constexpr Rule kRemovedChunksAreFenced{pb::COMMAND_VERSION_FORMAT_5};
+inline constexpr Rule kSameVersionTruncationsAreRecorded{pb::COMMAND_VERSION_FORMAT_5};
+
 inline constexpr Rule kInventoriesAreIndexed{pb::COMMAND_VERSION_INVENTORY_INDEXES};
 
 inline constexpr Rule kRecoveriesRestartClasses{pb::COMMAND_VERSION_CLASSES};

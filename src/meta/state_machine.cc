@@ -121,6 +121,9 @@ pb::CommandResult ShardStateMachine::ApplyCommand(pb::Command& command) {
     case pb::Command::kFenceChunks:
       FenceChunks(state_, command.fence_chunks());
       break;
+    case pb::Command::kFencePlacements:
+      FencePlacements(state_, command.fence_placements());
+      break;
     case pb::Command::kTrimChunkEvents:
       TrimChunkEvents(state_, command.trim_chunk_events());
       break;

@@ -11,8 +11,9 @@ namespace firn::meta {
 namespace {
 
 // Their records describe the processes and the log of the lost history. The header arrives with the first command.
-constexpr auto kUnloadedTables = std::to_array({Table::kHeader, Table::kBranch, Table::kChunkEvent, Table::kSession,
-                                                Table::kReply, Table::kLock, Table::kDecision, Table::kFinding});
+constexpr auto kUnloadedTables =
+    std::to_array({Table::kHeader, Table::kBranch, Table::kChunkEvent, Table::kRemovedChunk, Table::kSession,
+                   Table::kReply, Table::kLock, Table::kDecision, Table::kFinding});
 
 void DropFindings(WriteBatch& batch) {
   batch.DeleteRange(MakeKey(Table::kFinding), GetPrefixEnd(MakeKey(Table::kFinding)));
@@ -47,6 +48,7 @@ void BeginRecovery(ShardState& state, const pb::RecoveryCommand::Begin& begin, W
     restored.set_last_fid_sequence(std::max(restored.last_fid_sequence(), header.last_fid_sequence()));
     restored.set_first_chunk_event(header.next_chunk_event());
     restored.set_next_chunk_event(header.next_chunk_event());
+    restored.clear_fenced_placement_version();  // The cluster map may be a new one.
     *restored.mutable_history() = header.history();
     header = std::move(restored);
     batch.DeleteRange("\x01", "\xff");

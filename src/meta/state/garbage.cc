@@ -57,6 +57,11 @@ void FenceChunks(ShardState& state, const pb::ChunkList& chunks) {
   }
 }
 
+void FencePlacements(ShardState& state, uint64_t placement_version) {
+  if (placement_version > state.header().fenced_placement_version())
+    state.mutable_header().set_fenced_placement_version(placement_version);
+}
+
 void TrimChunkEvents(ShardState& state, uint64_t sequence) {
   pb::ShardHeader& header = state.mutable_header();
   while (header.first_chunk_event() < std::min(sequence, header.next_chunk_event())) {

@@ -17,6 +17,9 @@ void FenceChunks(ShardState& state, const pb::ChunkList& chunks);
 // Whether FenceChunks would change the verdict on `chunk`.
 bool CanFenceChunk(const ShardState& state, const ChunkId& chunk);
 
+// Rejects future commits of chunks that were stored under a placement below `placement_version`.
+void FencePlacements(ShardState& state, uint64_t placement_version);
+
 // Deletes the chunk events below `sequence`.
 void TrimChunkEvents(ShardState& state, uint64_t sequence);
 

@@ -19,6 +19,7 @@ enum class Table : char {
   kExtent = 'x',           // fid, layer unless it is 0, end offset -> Extent
   kChunk = 'c',            // chunk id -> number of extents that reference it
   kChunkEvent = 'C',       // sequence -> ChunkEvent
+  kRemovedChunk = 'Z',     // chunk id -> empty, from its removal event until its epoch is fenced
   kOrphan = 'O',           // fid -> its kDeletion key, or empty
   kSession = 'S',          // session id -> SessionRecord
   kReply = 'R',            // session id, request id -> StoredReply
