@@ -77,4 +77,12 @@ inline constexpr Rule kInventoriesAreIndexed{pb::COMMAND_VERSION_INVENTORY_INDEX
 inline constexpr Rule kRecoveriesRestartClasses{pb::COMMAND_VERSION_CLASSES};
 inline constexpr Rule kResidentBytesHaveLimits{pb::COMMAND_VERSION_CLASSES};
 
+inline constexpr Rule kDeletionQueuesArePerUser{pb::COMMAND_VERSION_FORMAT_5};
+inline constexpr Rule kDirectoriesKeepTheirClass{pb::COMMAND_VERSION_FORMAT_5};
+inline constexpr Rule kDirectoryRenamesAreTimed{pb::COMMAND_VERSION_FORMAT_5};
+inline constexpr Rule kProtectionsAreKept{pb::COMMAND_VERSION_FORMAT_5};
+inline constexpr Rule kRecoveriesReportMoves{pb::COMMAND_VERSION_FORMAT_5};
+inline constexpr Rule kRestoresAndUnpinsAreUses{pb::COMMAND_VERSION_FORMAT_5};
+inline constexpr Rule kUndecidedFidsAreNewer{pb::COMMAND_VERSION_FORMAT_5};
+
 }  // namespace firn::rules

@@ -54,6 +54,7 @@ enum class Table : char {
   // For undelete; see meta/state/deletions.h.
   kDeletion = 'd',        // parent, name, 0, ~sequence -> DeletionRecord
   kDeletionQueue = 'z',   // queue, sequence -> purge clock, the key that expires
+  kUserQueue = 'f',       // kind, caller's uid, owner's uid -> DeletionQueue
   kLastLink = 'u',        // fid -> the kDeletion key of the last name of a file that had several
   kDetachedObject = 'o',  // object id -> DetachedObject
   kUndeleteMark = 'M',    // fid -> UndeleteMark, until the archive nodes have it
