@@ -85,4 +85,9 @@ inline constexpr Rule kRecoveriesReportMoves{pb::COMMAND_VERSION_FORMAT_5};
 inline constexpr Rule kRestoresAndUnpinsAreUses{pb::COMMAND_VERSION_FORMAT_5};
 inline constexpr Rule kUndecidedFidsAreNewer{pb::COMMAND_VERSION_FORMAT_5};
 
+inline constexpr Rule kAllNewInodesInherit{pb::COMMAND_VERSION_FORMAT_5};
+inline constexpr Rule kOutcomesAreHashed{pb::COMMAND_VERSION_FORMAT_5};
+inline constexpr Rule kRestrictionsAreWitnessed{pb::COMMAND_VERSION_FORMAT_5};
+inline constexpr Rule kSettingsCountAsChanges{pb::COMMAND_VERSION_FORMAT_5};
+
 }  // namespace firn::rules

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/checksum.h"
 #include "meta/hsm/stage_commands.h"
 #include "meta/hsm/transitions.h"
 #include "meta/namespace/change_history.h"
@@ -47,6 +48,23 @@ void LogWriteOfSameVersion(ShardState& state, const pb::CommandResult& result) {
 
 bool IsOnlyTruncation(const pb::SetAttributes& request) {
   return request.has_size() && !request.has_mode() && !request.has_uid() && !request.has_gid();
+}
+
+uint64_t HashRecords(const ShardState& state, const pb::KeyRangeList& list) {
+  uint64_t hash = 0;
+  const auto add_record = [&hash](std::string_view key, std::string_view value) {
+    hash = ComputeHash(value, ComputeHash(key, hash));
+    return true;
+  };
+  for (const pb::KeyRangeList::Range& range : list.ranges()) {
+    // A range without an end is one key, which the Bloom filters can answer.
+    if (!range.end().empty()) {
+      state.Scan(range.begin(), range.end(), add_record);
+    } else if (const std::optional<std::string> value = state.Get(range.begin())) {
+      add_record(range.begin(), *value);
+    }
+  }
+  return hash;
 }
 
 }  // namespace
@@ -159,6 +177,9 @@ pb::CommandResult ShardStateMachine::ApplyCommand(pb::Command& command) {
       break;
     case pb::Command::kIndexInventory:
       state_.mutable_inventory().IndexRecords(command.index_inventory());
+      break;
+    case pb::Command::kCompareRecords:
+      result.set_record_hash(HashRecords(state_, command.compare_records()));
       break;
     case pb::Command::KIND_NOT_SET:
       AbortProcess(fmt::format("entry {} of shard {} has a command that this version does not know",
