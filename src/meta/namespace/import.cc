@@ -13,6 +13,7 @@
 #include "meta/state/archive_state.h"
 #include "meta/state/change_log.h"
 #include "meta/state/deletions.h"
+#include "meta/state/imported_lines.h"
 #include "meta/state/inode_encoding.h"
 #include "meta/state/partitions.h"
 
@@ -104,6 +105,10 @@ ErrorCode ImportFiles(ShardState& state, const pb::Credentials& caller, const pb
     if (const auto existing = are_all_names_new ? std::nullopt : state.GetEntry(request.parent(), file.name())) {
       item.set_error(pb::ALREADY_EXISTS);
       if (IsSameObject(state, existing->fid(), file)) item.set_fid(existing->fid());
+      continue;
+    }
+    if (!ClaimImportedLine(state, file)) {
+      item.set_error(pb::NOT_FOUND);
       continue;
     }
     item.set_fid(state.AllocateFid());
