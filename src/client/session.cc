@@ -89,7 +89,7 @@ Task<Result<Response>> Session::Call(Method<Request, Response> method, Request& 
           co_await context_.router.Call(shard_, method, request, deadline, ShardRouter::kDefaultAttemptTimeout,
                                         std::cref(record_attempt), std::cref(accept_response));
       if (response.ok()) {
-        silence_start_time_ = kNoDeadline;
+        EndSilence();
         const uint64_t session_id = request.session().session_id();
         if constexpr (std::is_same_v<Response, pb::GetInodeResponse>)
           write_epoch_ = std::max(write_epoch_, response->write_epoch());
@@ -184,6 +184,10 @@ bool Session::MayHaveExpired() const { return GetNow() >= contact_time_ + Shorte
 void Session::RecordContact(TimePoint send_time) {
   contact_time_ = std::max(contact_time_, send_time);
   contacted_.NotifyAll();
+}
+
+void Session::EndSilence() {
+  if (std::exchange(silence_start_time_, kNoDeadline) != kNoDeadline) context_.recovery_time = GetNow();
 }
 
 bool Session::HandleFailure(uint64_t session_id, Status& error, bool is_mutation, Duration wait_time) {
@@ -352,7 +356,7 @@ Task<> Session::Open() {
     co_await Sleep(kForegroundRetryDelay);
     co_return;
   }
-  silence_start_time_ = kNoDeadline;
+  EndSilence();
   leader_clock_.AddSample(response->leader_time());
   // The shard thus measures the round trip before the first upload can fill the link.
   unechoed_time_ = response->leader_time();
@@ -463,7 +467,7 @@ Task<> Session::Poll(pb::PollRequest request) {
       poll_duration_ = kLongPollDuration;  // Keeps the search for a leader fast.
       co_await Sleep(kForegroundRetryDelay);
     } else {
-      silence_start_time_ = kNoDeadline;
+      EndSilence();
       // Only an event or a later poll ends a poll before `duration`.
       if (GetNow() - send_time > duration + kPollMargin / 2) {
         if (GetNow() - send_time < timeout) late_poll_count_ = std::min(late_poll_count_ + 1, kMinLatePollCount);

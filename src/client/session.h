@@ -43,6 +43,7 @@ struct SessionContext {
   absl::flat_hash_map<uint64_t, uint64_t> kernel_call_ids;  // By the request id of each running mutation.
   absl::flat_hash_map<Fid, uint64_t> lock_session_ids;      // By locked file: the session that took its locks.
   FailFastWindow fail_fast_window;
+  TimePoint recovery_time;                // See Client::GetRecoveryTime.
   Notifier session_demanded;              // A request has had to open its session.
   Function<void(Fid)> report_query;       // Called for each handle that a shard queries.
   Function<void(Fid)> report_truncation;  // For PollResponse.truncated_files.
@@ -153,6 +154,7 @@ class Session {
   bool MayHaveExpired() const;
   // The shard has answered a request of the current session that was sent at `send_time`.
   void RecordContact(TimePoint send_time);
+  void EndSilence();
   // Returns true if the request is to be sent again in a new session.
   bool HandleFailure(uint64_t session_id, Status& error, bool is_mutation, Duration wait_time);
   // For a response from the leader of `term`. Returns false if the cache belongs to another session or term.

@@ -45,6 +45,8 @@ class SessionPool {
   Task<> CloseSessions();
 
   // See the methods of Client.
+  TimePoint GetRecoveryTime() const { return context_.recovery_time; }
+  void FailSilentShards() { context_.fail_fast_window.Open(); }
   bool IsSettled() const;
   void Transfer(StateArchive& archive);
   void ResumeSessions();

@@ -20,6 +20,7 @@ MountServer::MountServer(MountOptions& options, Network& network, fuse_session* 
       client_(network, options.config, AddObserver(options.client)) {
   dispatcher_.inode_locks = &inode_locks_;
   dispatcher_.lock_queues = &lock_queues_;
+  dispatcher_.outages = &outages_;
   dispatcher_.on_initialized = [this] { startup_.Spawn(FinishStartup()); };
   if (options.allows_outdated_directory_times) kernel_cache_.GetDirectoryTimes().AllowOutdatedTimes();
   kernel_cache_.SetPermissionsExpirySource(std::bind_front(&Client::GetPermissionsExpiry, &client_));

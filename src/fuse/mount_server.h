@@ -80,13 +80,17 @@ class MountServer {
   LockProber lock_prober_;
   ExpiryProbe expiry_probe_{session_, notifier_, absolute(options_.mount_point)};
   LockQueueMonitor lock_queues_{std::bind_front(&LockProber::ProbeLock, &lock_prober_),
-                                [](pid_t thread) { return ParseSystemCall(ReadProcFile(thread, "syscall")); }};
+                                [](pid_t thread) { return ParseSystemCall(ReadProcFile(thread, "syscall")); },
+                                std::bind_front(&NodeTable::FindParentFid, &nodes_)};
   KernelCache kernel_cache_;
   PageCache page_cache_;
   KernelObserver observer_{kernel_cache_, page_cache_, dispatcher_.handlers};
   Client client_;
   InodeLockMonitor inode_locks_{client_,     nodes_,       notifier_,         kernel_cache_,
                                 page_cache_, lock_queues_, dispatcher_.calls, absolute(options_.mount_point)};
+  OutageBudget outages_{std::bind_front(&Client::GetRecoveryTime, &client_),
+                        std::bind_front(&Client::FailSilentShards, &client_),
+                        std::bind_front(&LockQueueMonitor::GetOldestWaitStart, &lock_queues_)};
   std::unique_ptr<IoctlHandler> ioctl_handler_;
   Handover handover_{client_,     notifier_,   kernel_cache_,
                      page_cache_, dispatcher_, std::bind_front(&MountServer::DispatchRequest, this)};

@@ -31,6 +31,7 @@ if(NOT FIRN_SANITIZER)
   add_test(NAME mount_sim_seeds COMMAND firn_mount_sim --seed 1 --count 200 --jobs 8)
   add_test(NAME mount_sim_split_seeds COMMAND firn_mount_sim --split --seed 1 --count 60 --jobs 8)
   add_test(NAME mount_sim_takeover_seeds COMMAND firn_mount_sim --takeovers --seed 1 --count 60 --jobs 8)
+  add_test(NAME mount_sim_outage_seeds COMMAND firn_mount_sim --outages --seed 1 --count 100 --jobs 8)
 
   foreach(name mount_race_test inode_collector_test many_writers_test reply_cache_test)
     add_executable(${name} mount_races/${name}.cc mount/simulated_mount.cc)

@@ -48,7 +48,7 @@ Task<> LookupHandler::Lookup(fuse_req_t handle, EntryKey key) {
     co_return request.ReplyErrno(*error_number);
   }
   CallRecord& call = request.GetCall();
-  co_await request.HoldLookupLocks(LockMode::kLookup);
+  co_await request.HoldLookupLocks(serial_lookups_.MayHaveQueue(key) ? LockMode::kSerialLookup : LockMode::kLookup);
   if (follower_.IsOwnThread(request)) co_return co_await LookupOwnDirectory(request, std::move(key));
   if (capabilities_.IsDenied(*fuse_req_ctx(handle), key.first))
     co_return co_await ReplyError(request, std::move(key), pb::ACCESS_DENIED);
@@ -65,7 +65,10 @@ Task<> LookupHandler::Lookup(fuse_req_t handle, EntryKey key) {
   Result<InodeInfo> inode =
       co_await (call.MayBeInInodeRetry() ? LookupAndPin(request, parent, key.second)
                                          : client_.LookupForTraversal(request.GetCaller(), parent, key.second));
-  if (!inode.ok()) inode = MapRemovedParent(inode.status());
+  if (!inode.ok()) {
+    inode = MapRemovedParent(inode.status());
+    serial_lookups_.RecordLookup(key, call.GetRequestTime(), request.IsRejected());
+  }
   if (!inode.ok() && inode.code() != pb::NOT_FOUND) co_return co_await ReplyError(request, key, inode.status());
   if (inode.ok() && is_retried_name) inode->name_expiry = {};
 

@@ -4,6 +4,7 @@
 #include "fuse/handlers/inode_replier.h"
 #include "fuse/handlers/path_prefetcher.h"
 #include "fuse/kernel/lookup_guard.h"
+#include "fuse/kernel/serial_lookups.h"
 #include "fuse/kernel/submounts.h"
 
 namespace firn {
@@ -60,6 +61,7 @@ class LookupHandler {
   PathPrefetcher& prefetcher_;
   InodeReplier& replier_;
   Submounts submounts_;
+  SerialLookups serial_lookups_;
   ExpiringMap<Fid, std::string> symlink_targets_{kMaxSymlinkTargetCount, kRequestTimeout};
   TaskScope pins_;
 };

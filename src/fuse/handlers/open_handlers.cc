@@ -166,6 +166,7 @@ Task<> OpenHandlers::Open(fuse_req_t handle, Fid fid, fuse_file_info info) {
   request.GetCall().SetFinalRequestExpected(false);
   replier_.RecordOpen(fid);
   appends_.RecordOpener(request, info.flags);
+  request.ChargeOutageBudget();
   Result<OpenedFile> file = co_await OpenExisting(request.GetCaller(), fid, info.flags);
   if (!file.ok()) co_return request.ReplyToInodeRequest(file.status());
 

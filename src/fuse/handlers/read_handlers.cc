@@ -5,6 +5,8 @@
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
+#include "client/file_context.h"
+#include "common/retry_delays.h"
 #include "common/transient_errors.h"
 #include "fuse/handlers/mapped_read_buffer.h"
 
@@ -92,6 +94,10 @@ Task<Result<std::string>> ReadHandlers::ReadPages(const Request& request, FileHa
     const Duration size_duration = call.reply_time - call.size_request.start_time;
     deadline = std::min(deadline, GetNow() + std::max(kMaxReadDuration - size_duration, kMinFillTimeout));
   }
+  // The call may have waited for the page's lock behind the requests that have just failed.
+  const Duration page_wait =
+      std::min(GetNow() - request.GetCall().reply_time, request.GetInodeLocks().GetFailureDuration(fid));
+  if (page_wait > 0s) deadline = std::min(deadline, GetNow() + std::max(kFileIoTimeout - page_wait, kMinFillTimeout));
   const Future<Result<std::string>> result;
   TaskScope scope;
   scope.Spawn(StoreResult(client_.Read(file, offset, length, RestoreMode::kFail), result));
@@ -128,14 +134,16 @@ Task<> ReadHandlers::ReadDirectly(Request& request, FileHandle file, uint64_t of
     // through the same descriptor needs the lock of its position.
     const pid_t thread = request.GetThread();
     const SystemCall call = config_.restore_on_fault ? co_await ReadSystemCall(thread) : SystemCall();
-    if (call.number == SYS_splice || call.number == SYS_sendfile ||
-        (files_.at(file).cache.is_writable && HoldsFilePosition(thread, call, offset))) {
-      const Status restore_error = faults_.GetRestoreError(thread, file);
-      if (!restore_error.ok()) co_return request.ReplyToDataRequest(restore_error);
-      if (co_await faults_.Suspend(thread, file)) co_return request.ReplyErrno(FaultSuspender::kErrorNumber);
+    const Status restore_error = faults_.GetRestoreError(thread, file);
+    if (!restore_error.ok()) co_return request.ReplyToDataRequest(restore_error);
+    const bool holds_position = HoldsFilePosition(thread, call, offset);
+    const bool blocks_other_calls = call.number == SYS_splice || call.number == SYS_sendfile ||
+                                    (holds_position && files_.at(file).cache.is_writable);
+    if (!blocks_other_calls || !co_await faults_.Suspend(thread, file)) {
+      data = co_await request.RunInterruptibly(ReadAfterRestore(thread, file, offset, length, holds_position),
+                                               kTerminationSignal);
     }
-    data =
-        co_await request.RunInterruptibly(client_.Read(file, offset, length, RestoreMode::kWait), kTerminationSignal);
+    if (data && data->code() == pb::NOT_RESIDENT) co_return request.ReplyErrno(FaultSuspender::kErrorNumber);
   }
   if (!data) co_return;
   if (!data->ok()) co_return request.ReplyToDataRequest(data->status());
@@ -144,6 +152,22 @@ Task<> ReadHandlers::ReadDirectly(Request& request, FileHandle file, uint64_t of
   if (!co_await StoreInMappedBuffer(request.GetThread(), files_.at(file).fid, offset, **data, std::move(mapped_fids)))
     co_return request.ReplyErrno(EFAULT);
   SendReadReply(request.TakeHandle(), std::move(**data));
+}
+
+Task<Result<std::string>> ReadHandlers::ReadAfterRestore(pid_t thread, FileHandle file, uint64_t offset, size_t length,
+                                                         bool holds_position) {
+  const Future<Result<std::string>> result;
+  TaskScope scope;
+  scope.Spawn(StoreResult(client_.Read(file, offset, length, RestoreMode::kWait), result));
+  if (holds_position) scope.Spawn(SuspendForWaiter(thread, file, result));
+  co_return co_await result.Take();
+}
+
+Task<> ReadHandlers::SuspendForWaiter(pid_t thread, FileHandle file, Future<Result<std::string>> result) {
+  for (;; co_await Sleep(kBackgroundRetryDelay)) {
+    co_await position_waiters_.WaitForWaiter(files_.at(file).fid);
+    if (co_await faults_.Suspend(thread, file)) co_return result.Set(Status(pb::NOT_RESIDENT));
+  }
 }
 
 // The kernel copies the data during the reply, on the replying thread.

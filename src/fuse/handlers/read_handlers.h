@@ -1,6 +1,7 @@
 #pragma once
 
 #include "fuse/callers/fault_suspender.h"
+#include "fuse/callers/position_waiters.h"
 #include "fuse/handlers/mapped_page_writer.h"
 #include "fuse/handlers/open_file.h"
 #include "fuse/kernel/failed_fills.h"
@@ -15,13 +16,14 @@ namespace firn {
 class ReadHandlers {
  public:
   ReadHandlers(const ClusterConfig& config, Client& client, PageCache& page_cache, MappedPageWriter& mapped_pages,
-               FaultSuspender& faults, OpenFileTable& files)
+               FaultSuspender& faults, OpenFileTable& files, std::filesystem::path mount_point)
       : config_(config),
         client_(client),
         page_cache_(page_cache),
         mapped_pages_(mapped_pages),
         faults_(faults),
-        files_(files) {}
+        files_(files),
+        position_waiters_(std::move(mount_point)) {}
 
   Task<> Read(fuse_req_t handle, fuse_file_info info, uint64_t offset, size_t length);
   Task<> RefuseCopy(fuse_req_t handle, FileHandle source);
@@ -34,6 +36,11 @@ class ReadHandlers {
   // As Client::Read, but it also times out for the sake of the calls that wait for the pages.
   Task<Result<std::string>> ReadPages(const Request& request, FileHandle file, uint64_t offset, size_t length);
   Task<> ReadDirectly(Request& request, FileHandle file, uint64_t offset, size_t length);
+  // Waits for the restore of the range. Fails with NOT_RESIDENT if another call needs the position that `thread` has
+  // locked, and the thread has been suspended instead.
+  Task<Result<std::string>> ReadAfterRestore(pid_t thread, FileHandle file, uint64_t offset, size_t length,
+                                             bool holds_position);
+  Task<> SuspendForWaiter(pid_t thread, FileHandle file, Future<Result<std::string>> result);
   void SendReadReply(fuse_req_t handle, std::string data);
 
   const ClusterConfig& config_;
@@ -42,6 +49,7 @@ class ReadHandlers {
   MappedPageWriter& mapped_pages_;
   FaultSuspender& faults_;
   OpenFileTable& files_;
+  PositionWaiters position_waiters_;
   FailedFills failed_fills_;
   std::atomic<size_t> unsent_reply_count_ = 0;
   WorkerPool reply_threads_{"firn-reply", 8};

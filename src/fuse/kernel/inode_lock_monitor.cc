@@ -68,6 +68,10 @@ void InodeLockMonitor::EndRequest(const Holder& holder, bool has_failed) {
   file.request_start_times.erase(std::ranges::find(file.request_start_times, holder.start_time));
   file.last_end_time = GetNow();
   if (!has_failed && GetNow() - holder.start_time >= kMinClusterWait) file.progress_time = GetNow();
+  if (has_failed) {
+    if (holder.start_time >= file.failure_end + kMinWait) file.failure_start = holder.start_time;
+    file.failure_end = GetNow();
+  }
   if (holder.holds_inode_lock) file.last_holder = holder.thread;
 }
 
@@ -101,6 +105,11 @@ Task<> InodeLockMonitor::WaitUntilWriterIsOverdue(pid_t thread) {
 Duration InodeLockMonitor::GetBusyDuration(Fid fid) const {
   const auto file = files_.find(fid);
   return file == files_.end() || file->second.IsIdle() ? 0s : GetNow() - file->second.busy_start_time;
+}
+
+Duration InodeLockMonitor::GetFailureDuration(Fid fid) const {
+  const File& file = files_.at(fid);
+  return GetNow() < file.failure_end + kMinWait ? GetNow() - file.failure_start : 0s;
 }
 
 bool InodeLockMonitor::MayBeLocked(Fid fid, pid_t thread) const {

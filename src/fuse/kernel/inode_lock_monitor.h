@@ -62,6 +62,8 @@ class InodeLockMonitor {
   Task<> WaitUntilWriterIsOverdue(pid_t thread);
   // For how long requests have held the locks of `fid` without a pause.
   Duration GetBusyDuration(Fid fid) const;
+  // For how long such requests have failed one after another, until just now.
+  Duration GetFailureDuration(Fid fid) const;
 
   // Whether a call of `thread` might have to wait for the lock of `fid`.
   bool MayBeLocked(Fid fid, pid_t thread) const;
@@ -87,6 +89,8 @@ class InodeLockMonitor {
     TimePoint busy_start_time;
     TimePoint last_end_time;
     TimePoint progress_time;  // When a request that has waited for the cluster last succeeded.
+    TimePoint failure_start;
+    TimePoint failure_end;
     TimePoint stall_start;
     TimePoint stall_end;           // The file counts as stalled until then.
     TimePoint overdue_holder_end;  // See RecordOverdueHolder.

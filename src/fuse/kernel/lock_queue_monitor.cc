@@ -20,6 +20,9 @@ constexpr Duration kLongWait = 3s;
 // Each rename in the queue can wait for another directory, so after this all queues are drained.
 constexpr Duration kMaxRenameWait = 18s;
 
+// It takes 100 removals of busy directories with faster requests to reach 20 s.
+constexpr Duration kMinParentDelay = 200ms;
+
 // A faster request says nothing about the backlog of a shard.
 constexpr Duration kMinBacklogAge = 20ms;
 // An age lasts this many times as long as the wait that caused it. A shard that is 80% busy needs four times an outage
@@ -31,7 +34,7 @@ constexpr int kBacklogDurationFactor = 5;
 void LockQueueMonitor::Holder::SetSystemCall(const SystemCall& call) {
   if (!NeedsInspection()) return;
   const bool may_be_rename = call.IsRename() || call.IsUnknown();
-  const bool is_exclusive = may_be_rename || call.LocksParent() ||
+  const bool is_exclusive = may_be_rename || mode == LockMode::kSerialLookup || call.LocksParent() ||
                             (mode == LockMode::kCheck ? call.ChecksUnderInodeLock() : !kHasParallelLookups);
   mode = is_exclusive ? LockMode::kExclusive : LockMode::kShared;
   if (may_be_rename) locks.push_back(kRenameLock);
@@ -60,9 +63,37 @@ Duration LockQueueMonitor::GetProbeAge(Fid lock) const {
   return queue == queues_.end() ? 0s : GetNow() - std::min(GetNow(), queue->second.probe_start);
 }
 
+TimePoint LockQueueMonitor::GetOldestWaitStart() const {
+  TimePoint wait_start = kNoDeadline;
+  for (const auto& [lock, queue] : queues_) {
+    if (queue.probe_start != kNoDeadline) wait_start = std::min(wait_start, queue.wait_start);
+  }
+  return wait_start;
+}
+
 TimePoint LockQueueMonitor::GetRenameWaitStart() const {
   const auto queue = queues_.find(kRenameLock);
   return queue == queues_.end() || queue->second.probe_start == kNoDeadline ? kNoDeadline : queue->second.wait_start;
+}
+
+absl::InlinedVector<Fid, 2> LockQueueMonitor::ListDependentLocks(Fid lock) {
+  absl::InlinedVector<Fid, 2> locks;
+  // The known parents can form a loop.
+  while (locks.empty() || (GetProbeAge(lock) >= kProbeInterval && locks.size() <= queues_.size())) {
+    const std::optional<Fid> parent = find_parent_(lock);
+    if (!parent) break;
+    locks.push_back(lock = *parent);
+  }
+  return locks;
+}
+
+TimePoint LockQueueMonitor::GetAncestorWaitStart(Fid lock) {
+  TimePoint wait_start = kNoDeadline;
+  if (queues_.empty()) return wait_start;
+  for (const Fid ancestor : ListDependentLocks(lock)) {
+    if (GetProbeAge(ancestor) >= kProbeInterval) wait_start = std::min(wait_start, queues_.at(ancestor).wait_start);
+  }
+  return wait_start;
 }
 
 bool LockQueueMonitor::MayHaveLongQueue(Fid parent) const {
@@ -75,6 +106,7 @@ bool LockQueueMonitor::BeginRequest(Holder& holder, Duration pause) {
   if (sampler_.GetTaskCount() == 0) sampler_.Spawn(SampleHolders());
   bool is_admitted = true;
   for (const Fid lock : holder.locks) {
+    is_admitted &= holder.mode != LockMode::kExclusive || GetAncestorWaitStart(lock) > GetNow() - kMaxRenameWait;
     Queue* queue = FindQueue(lock);
     if (queue == nullptr) continue;
     ++queue->request_count;
@@ -107,10 +139,13 @@ void LockQueueMonitor::EndRequest(Holder& holder, bool has_failed) {
     queue.hold_time = now;
     if (has_failed) {
       queue.used_budget += duration;
-    } else if (holder.mode == LockMode::kExclusive) {
+    } else if (holder.mode != LockMode::kTransfer) {
       queue.used_budget += std::clamp(now - (queue.wait_start + kMaxWait), Duration::zero(), duration);
     }
     if (holder.mode == LockMode::kExclusive && duration >= kMinBacklogAge) RecordBacklog(GetProbeAge(lock));
+    // OutageBudget bounds the waits for requests that fail.
+    if (has_failed || duration < kMinParentDelay) continue;
+    for (const Fid ancestor : ListDependentLocks(lock)) RecordHolder(ancestor, queue.wait_start);
   }
 }
 

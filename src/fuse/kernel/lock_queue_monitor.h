@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include <optional>
 #include <vector>
 
 #include <absl/container/inlined_vector.h>
@@ -18,11 +19,12 @@ class StateArchive;
 
 // How a request holds the kernel locks of its system call.
 enum class LockMode {
-  kShared,     // Or not at all. The kernel admits all shared waiters at once, so they form no queue.
-  kLookup,     // A lookup, whose mode depends on its system call.
-  kCheck,      // The same for a GETATTR, which can be the permission check of a change.
-  kExclusive,  // The request takes as long as the cluster's latency.
-  kTransfer,   // An exclusive request that takes as long as its data needs: a write, a writeback or an fsync.
+  kShared,        // Or not at all. The kernel admits all shared waiters at once, so they form no queue.
+  kLookup,        // A lookup, whose mode depends on its system call.
+  kSerialLookup,  // The same, but it is exclusive in any case; see SerialLookups.
+  kCheck,         // The same for a GETATTR, which can be the permission check of a change.
+  kExclusive,     // The request takes as long as the cluster's latency.
+  kTransfer,      // An exclusive request that takes as long as its data needs: a write, a writeback or an fsync.
 };
 
 // Bounds how long a system call can queue on a kernel lock, where the mount sees no request. While slow requests hold a
@@ -45,16 +47,21 @@ class LockQueueMonitor {
     TimePoint start_time;
     size_t index = 0;  // In `holders_`.
 
-    bool IsExclusive() const { return mode == LockMode::kExclusive || mode == LockMode::kTransfer; }
-    bool NeedsInspection() const { return mode == LockMode::kLookup || mode == LockMode::kCheck; }
-    // Resolves kLookup and kCheck.
+    bool IsExclusive() const {
+      return mode != LockMode::kShared && mode != LockMode::kLookup && mode != LockMode::kCheck;
+    }
+    bool NeedsInspection() const {
+      return mode == LockMode::kLookup || mode == LockMode::kSerialLookup || mode == LockMode::kCheck;
+    }
+    // Resolves the modes that need it.
     void SetSystemCall(const SystemCall& call);
   };
 
   // `probe` returns true once the calls that wait for `lock` have had it, or false if it cannot reach the lock.
-  // `read_call` does not wait for `thread` to sleep.
-  LockQueueMonitor(Function<Task<bool>(Fid lock)> probe, Function<SystemCall(pid_t thread)> read_call)
-      : probe_(std::move(probe)), read_call_(std::move(read_call)) {}
+  // `read_call` does not wait for `thread` to sleep. `find_parent` knows only directories other than the root.
+  LockQueueMonitor(Function<Task<bool>(Fid lock)> probe, Function<SystemCall(pid_t thread)> read_call,
+                   Function<std::optional<Fid>(Fid directory)> find_parent)
+      : probe_(std::move(probe)), read_call_(std::move(read_call)), find_parent_(std::move(find_parent)) {}
 
   // Whether a lookup in `parent` may be part of a long queue, so that its mode must be known before BeginRequest.
   bool MayHaveLongQueue(Fid parent) const;
@@ -73,10 +80,15 @@ class LockQueueMonitor {
   // An upper and a lower bound on the longest wait for `lock`. Both are 0 unless slow requests hold it.
   Duration GetMaxWait(Fid lock) const;
   Duration GetProbeAge(Fid lock) const;
+  // When the oldest call in any queue may have begun, or kNoDeadline if no probe is waiting.
+  TimePoint GetOldestWaitStart() const;
   // Each rename in a queue can wait for another directory, and so for any request. This is when the oldest may have
   // begun, or kNoDeadline without such a queue.
   TimePoint GetRenameWaitStart() const;
-  // Whether that queue is so old that no request may take long.
+  // An rmdir holds the parent's lock while it waits for `lock`. This is when the oldest call that waits for such an
+  // ancestor may have begun, or kNoDeadline without a queue.
+  TimePoint GetAncestorWaitStart(Fid lock);
+  // Whether the queue of renames is so old that no request may take long.
   bool IsDrainingAllQueues() const { return GetNow() < global_drain_end_; }
 
   // How long calls may have queued behind recent slow requests. The mount's requests carry this age, so that a queue
@@ -104,10 +116,13 @@ class LockQueueMonitor {
   Task<> SampleHolders();
   // A rename holds the rename lock without a request while it waits for any of the other locks.
   void LinkQueuesToRenameLock();
+  // The parent of `lock`, and its further ancestors for as long as their child's probe is blocked.
+  absl::InlinedVector<Fid, 2> ListDependentLocks(Fid lock);
   void RecordBacklog(Duration age);
 
   Function<Task<bool>(Fid lock)> probe_;
   Function<SystemCall(pid_t thread)> read_call_;
+  Function<std::optional<Fid>(Fid directory)> find_parent_;
   std::vector<Holder*> holders_;
   absl::node_hash_map<Fid, Queue> queues_;  // Only locks that a slow request has held recently.
   bool has_slow_request_ = false;           // Since the last sample.

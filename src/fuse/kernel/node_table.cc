@@ -15,6 +15,11 @@ const EntryKey* NodeTable::FindLocation(Node node) const {
   return position != nodes_.end() && position->second.location.first != 0 ? &position->second.location : nullptr;
 }
 
+std::optional<Fid> NodeTable::FindParentFid(Node node) const {
+  const EntryKey* location = FindLocation(node);
+  return location != nullptr && IsKnown(location->first) ? std::optional(GetFid(location->first)) : std::nullopt;
+}
+
 std::optional<std::filesystem::path> NodeTable::FindPath(Node node) const {
   std::vector<const std::string*> names;
   while (node != kRootFid) {

@@ -56,6 +56,8 @@ class NodeTable {
 
   // The last known name of the dentry of `node`, or null. Valid until the next change. These can form a loop.
   const EntryKey* FindLocation(Node node) const;
+  // The directory of that dentry.
+  std::optional<Fid> FindParentFid(Node node) const;
   // These names from the root down to the directory `node`. Unset if one is unknown.
   std::optional<std::filesystem::path> FindPath(Node node) const;
   // The reverse, through hashed dentries.

@@ -89,6 +89,7 @@ void Handover::EndPause() {
   dispatcher_.handlers->faults.SetWaiting(true);
   gate_.Open([this](TimePoint close_time) {
     dispatcher_.calls.ExcludePause(close_time);
+    dispatcher_.outages->ExcludePause(close_time);
     dispatcher_.handlers->reads.GetFailedFills().ExcludePause(close_time);
   });
 }
@@ -132,6 +133,7 @@ void Handover::Transfer(StateArchive& archive) {
   archive(handlers.refresher, handlers.collector, handlers.follower, handlers.guard, handlers.faults, handlers.replier,
           handlers.lookups, handlers.mapped_pages, handlers.write_calls, handlers.opens, handlers.directories);
   archive(*dispatcher_.lock_queues, *dispatcher_.inode_locks, handlers.reads.GetFailedFills());
+  if (archive.GetVersion() >= 2) archive(*dispatcher_.outages);
   gate_.Transfer(archive, dispatcher_.replayable_requests);
 }
 

@@ -83,6 +83,9 @@ void LockQueueMonitor::Transfer(StateArchive& archive) {
   });
 }
 
+// Omits stalled_keys_, whose hashes depend on the process.
+void OutageBudget::Transfer(StateArchive& archive) { archive(start_time_, stall_end_, drain_end_, previous_end_); }
+
 void InodeLockMonitor::Transfer(StateArchive& archive) {
   archive.TransferEntries(files_, [&](Fid fid) {
     File& file = files_[fid];

@@ -230,7 +230,8 @@ Task<> SimulatedCaller::RunQueueCalls() {
   while (co_await Think()) {
     const std::string path = draw_path();
     fuse_attr status = {};
-    switch (random_.GetBelow(5)) {
+    const std::string directory = std::filesystem::path(path).parent_path();
+    switch (random_.GetBelow(state_.scenario.has_lock_chains ? 7 : 5)) {
       case 0:
         co_await MakeCall(Describe("stat", path), model_.Stat(thread_, path, status), {ENOENT});
         break;
@@ -242,6 +243,13 @@ Task<> SimulatedCaller::RunQueueCalls() {
         break;
       case 3:
         co_await MakeCall(Describe("chmod", path), model_.ChangeMode(thread_, path, S_IRWXU), {ENOENT});
+        break;
+      case 5:
+        co_await MakeCall(Describe("stat", directory + "/shared"), model_.Stat(thread_, directory + "/shared", status));
+        break;
+      case 6:
+        co_await MakeCall(Describe("rmdir", directory), model_.Remove(thread_, directory, /*is_directory=*/true),
+                          {ENOTEMPTY});
         break;
       default:
         co_await MakeCall(Describe("rename", path), model_.Rename(thread_, path, draw_path(), /*flags=*/0), {ENOENT});

@@ -3,11 +3,10 @@
 
 int main(int argument_count, char** arguments) {
   CLI::App command("Runs mounts on a model of the kernel in virtual time, and checks their promises.");
-  bool splits_directories = false;
-  command.add_flag("--split", splits_directories, "Directories are split at 2 names or fewer");
-  bool has_takeovers = false;
-  command.add_flag("--takeovers", has_takeovers, "New processes take the mounts over");
-  return firn::sim::RunSeeds<firn::sim::MountStatistics>(command, argument_count, arguments, [&](uint64_t seed) {
-    return firn::sim::RunMountSimulation(seed, splits_directories, has_takeovers);
-  });
+  firn::sim::MountVariant variant;
+  command.add_flag("--split", variant.splits_directories, "Directories are split at 2 names or fewer");
+  command.add_flag("--takeovers", variant.has_takeovers, "New processes take the mounts over");
+  command.add_flag("--outages", variant.has_lock_chains, "All seeds have outages, and calls wait for several locks");
+  return firn::sim::RunSeeds<firn::sim::MountStatistics>(
+      command, argument_count, arguments, [&](uint64_t seed) { return firn::sim::RunMountSimulation(seed, variant); });
 }

@@ -12,10 +12,12 @@ std::string MountScenario::ToString() const {
                      queue_caller_count, ToMilliseconds(max_caller_delay));
 }
 
-MountScenario DrawMountScenario(Random& random, bool splits_directories) {
+MountScenario DrawMountScenario(Random& random, MountVariant variant) {
   using enum MountScenario::Faults;
   MountScenario scenario;
   scenario.faults = random.ChooseOneOf({kNone, kSlowCallers, kSlowCallers, kPausedMounts, kOutages});
+  if (variant.has_lock_chains) scenario.faults = kOutages;
+  scenario.has_lock_chains = variant.has_lock_chains;
   scenario.config =
       MakeClusterConfig({.archive_count = 0, .mover_count = 0, .shard_count = random.ChooseOneOf({1U, 2U, 3U})});
   scenario.config.wal_segment_size = 256 * kKiB;
@@ -41,7 +43,7 @@ MountScenario DrawMountScenario(Random& random, bool splits_directories) {
     scenario.max_think_time = 2s;
     scenario.duration = 60s;
   }
-  if (splits_directories) {
+  if (variant.splits_directories) {
     scenario.config.split_name_count = random.ChooseOneOf({1, 2});
     scenario.config.shard_count = std::max(scenario.config.shard_count, 2U);
   }

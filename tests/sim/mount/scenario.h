@@ -7,6 +7,13 @@
 
 namespace firn::sim {
 
+// What the command line decides.
+struct MountVariant {
+  bool splits_directories = false;
+  bool has_takeovers = false;
+  bool has_lock_chains = false;
+};
+
 // What a seed decides before the run.
 struct MountScenario {
   enum class Faults {
@@ -24,6 +31,7 @@ struct MountScenario {
   size_t mount_count = 0;
   bool keeps_directory_permissions = true;  // See KernelModel.
   bool cache_file_names = false;
+  bool has_lock_chains = false;  // Queue callers also look up shared names, and try to remove their directories.
   // For each mount.
   int name_caller_count = 0;
   int file_caller_count = 0;
@@ -37,6 +45,6 @@ struct MountScenario {
   Duration duration{};
 };
 
-MountScenario DrawMountScenario(Random& random, bool splits_directories);
+MountScenario DrawMountScenario(Random& random, MountVariant variant);
 
 }  // namespace firn::sim

@@ -18,8 +18,8 @@ constexpr Duration kRecoveryTime = 4s;  // A mount counts as slow until it has a
 
 class MountSimulation {
  public:
-  MountSimulation(uint64_t seed, bool splits_directories, bool has_takeovers)
-      : world_(seed), scenario_(DrawMountScenario(random_, splits_directories)), has_takeovers_(has_takeovers) {}
+  MountSimulation(uint64_t seed, MountVariant variant)
+      : world_(seed), scenario_(DrawMountScenario(random_, variant)), has_takeovers_(variant.has_takeovers) {}
 
   MountStatistics Run() {
     spdlog::warn("{}", scenario_.ToString());
@@ -92,7 +92,10 @@ class MountSimulation {
       if (path != std::string_view("b")) state_.files.emplace_back(path, mode);
     }
     co_await AddAcl("a");
-    for (const char* path : kQueueDirectories) co_await CreateNode(path, kDirectory);
+    for (const char* path : kQueueDirectories) {
+      co_await CreateNode(path, kDirectory);
+      if (scenario_.has_lock_chains) co_await CreateNode(fmt::format("{}/shared", path), kFile);
+    }
   }
 
   void StartCallers() {
@@ -178,8 +181,8 @@ class MountSimulation {
 }  // namespace
 
 // The fibers of the mounts cannot be unwound, so the simulation lasts until the process ends.
-MountStatistics RunMountSimulation(uint64_t seed, bool splits_directories, bool has_takeovers) {
-  static auto* const simulation = new MountSimulation(seed, splits_directories, has_takeovers);
+MountStatistics RunMountSimulation(uint64_t seed, MountVariant variant) {
+  static auto* const simulation = new MountSimulation(seed, variant);
   return simulation->Run();
 }
 

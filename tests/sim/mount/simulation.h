@@ -4,6 +4,8 @@
 #include <cstdint>
 #include <string_view>
 
+#include "sim/mount/scenario.h"
+
 namespace firn::sim {
 
 // Sums over runs. They show whether the runs reach the states that the checks are about.
@@ -18,6 +20,6 @@ struct MountStatistics {
 
 // Runs mounts, their kernels' models and a cluster under the workload and faults of `seed`. A violation ends the
 // process.
-MountStatistics RunMountSimulation(uint64_t seed, bool splits_directories, bool has_takeovers);
+MountStatistics RunMountSimulation(uint64_t seed, MountVariant variant);
 
 }  // namespace firn::sim

@@ -8,33 +8,14 @@ import pytest
 
 from support.errors import get_errno
 from support.files import create_directories
+from support.partial_outage import ROOT_SHARD, choose_dead_shard, create_directory_on_shard
 from support.waiting import start_call
 
-ROOT_SHARD = 1
 FAILING_MOVE_COUNT = 3
 # A transaction holds the directory-move lock for up to 5 s.
 MAX_MOVE_SECONDS = 4
 
 pytestmark = [pytest.mark.cluster_options(meta_nodes=6, mounts=FAILING_MOVE_COUNT + 1), pytest.mark.timeout(120)]
-
-
-def create_directory_on_shard(mount, path, shard):
-    while True:
-        candidate = mount / str(time.monotonic_ns())
-        candidate.mkdir()
-        if candidate.stat().st_ino >> 48 == shard:
-            return candidate.rename(path)
-
-
-def choose_dead_shard(cluster):
-    """Returns a shard, and a majority of its nodes without any of the root's shard."""
-    voters = {
-        shard["id"]: {replica["node"] for replica in shard["replicas"]} for shard in cluster.get_status()["shards"]
-    }
-    dead_shard = min(voters, key=lambda shard: len(voters[shard] & voters[ROOT_SHARD]))
-    victims = [cluster.get_process(name) for name in sorted(voters[dead_shard] - voters[ROOT_SHARD])[:2]]
-    assert len(victims) == 2
-    return dead_shard, victims
 
 
 @pytest.mark.parametrize("dead_directory", ["ancestor", "source"])

@@ -9,11 +9,14 @@ import time
 import pytest
 
 from support.files import MIB
-from support.waiting import start_call
+from support.timed_calls import CALL_TIMEOUT
+from support.waiting import start_blocking_call, start_call
 
 APPEND_DURATION = 5
 RECORD_SIZE = 70000
 WRITE_TIMEOUT = 5
+READER_COUNT = 8
+BLOCK_SIZE = 4096
 # Appends a record for each input line, while a thread closes duplicates of the descriptor.
 APPEND_RECORDS = f"""
 import os, sys, threading
@@ -58,3 +61,26 @@ def test_write_does_not_wait_behind_a_blocked_read(cluster, sharing):
         read.result()
         write.result()
     assert finished
+
+
+@pytest.mark.parametrize("read_function", ["read", "preadv2"])
+def test_seek_does_not_wait_behind_blocked_reads(cluster, read_function):
+    content = cluster.create_released_file("file", MIB)
+    first_path, second_path = (mount / "file" for mount in cluster.mounts)
+
+    def read_block():
+        if read_function == "read":
+            return os.read(file.fileno(), BLOCK_SIZE)
+        block = bytearray(BLOCK_SIZE)
+        return bytes(block[: os.preadv(file.fileno(), [block], -1)])
+
+    with first_path.open("rb", buffering=0) as file:
+        with cluster.pause_archive():
+            reads = [start_blocking_call(read_block) for _ in range(READER_COUNT)]
+            cluster.wait_until_restoring(second_path)
+            seek = start_call(os.lseek, file.fileno(), 0, os.SEEK_CUR)
+            finished, _ = concurrent.futures.wait([seek], CALL_TIMEOUT)
+        blocks = {read.result() for read in reads}
+    assert finished
+    assert seek.result() == 0
+    assert blocks == {content[index * BLOCK_SIZE :][:BLOCK_SIZE] for index in range(READER_COUNT)}

@@ -58,7 +58,12 @@ class LockQueueMonitorTest : public testing::Test {
     co_return true;
   }
 
+  std::optional<Fid> FindParent(Fid directory) const {
+    return has_subdirectories_ && directory > kRootFid ? std::optional(kRootFid) : std::nullopt;
+  }
+
   sim::World world_;
+  bool has_subdirectories_ = false;
   std::map<Fid, sim::SimLock> locks_;
   int system_call_ = SYS_unlinkat;
   int probe_count_ = 0;
@@ -68,7 +73,8 @@ class LockQueueMonitorTest : public testing::Test {
                             [this](pid_t /*thread*/) {
                               ++inspection_count_;
                               return SystemCall{.number = system_call_};
-                            }};
+                            },
+                            [this](Fid directory) { return FindParent(directory); }};
   TimePoint outage_end_;
   int admitted_count_ = 0;
   int rejected_count_ = 0;
@@ -84,6 +90,17 @@ TEST_F(LockQueueMonitorTest, LongQueueIsBoundedAndMakesProgress) {
     EXPECT_LE(max_duration_, 21s);
     EXPECT_GT(admitted_count_, duration == 10s ? 0 : 1);
   }
+}
+
+TEST_F(LockQueueMonitorTest, RemovalsThatWaitForBusyDirectoriesDoNotAddUp) {
+  has_subdirectories_ = true;
+  for (Fid directory = kRootFid + 1; directory <= kRootFid + 40; ++directory)
+    StartThreads(2, {.locks = {directory}, .duration = 2s}, 100);
+  world_.RunFor(1s);
+  for (Fid directory = kRootFid + 1; directory <= kRootFid + 40; ++directory)
+    StartThreads(1, {.locks = {kRootFid, directory}, .duration = 1ms});
+  JoinThreads();
+  EXPECT_LE(max_duration_, 25s);
 }
 
 TEST_F(LockQueueMonitorTest, HoldersThatWaitForACpuDoNotHideAQueue) {
@@ -222,7 +239,8 @@ TEST_F(LockQueueMonitorTest, SuccessorOfATakeoverKeepsTheAgeOfAQueue) {
     writer(monitor_);
   }
   LockQueueMonitor successor([this](Fid lock) { return ProbeLock(lock); },
-                             [](pid_t /*thread*/) { return SystemCall(); });
+                             [](pid_t /*thread*/) { return SystemCall(); },
+                             [this](Fid directory) { return FindParent(directory); });
   google::protobuf::io::ArrayInputStream stream(state.data(), static_cast<int>(state.size()));
   google::protobuf::io::CodedInputStream input(&stream);
   StateArchive reader(input, /*version=*/1);
