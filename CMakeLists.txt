@@ -2,7 +2,7 @@ cmake_minimum_required(VERSION 3.25)
 if(NOT DEFINED CMAKE_CXX_COMPILER AND NOT DEFINED ENV{CXX})
   set(CMAKE_CXX_COMPILER clang++-19)
 endif()
-project(firn VERSION 0.4.0 LANGUAGES CXX)
+project(firn VERSION 0.5.0 LANGUAGES CXX)
 
 include(cmake/toolchain_options.cmake)
 include(cmake/dependencies.cmake)

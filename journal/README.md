@@ -100,6 +100,7 @@ the code of its date, and the [manual](../docs/README.md) describes the present.
 - [The page cache](page-cache.md): notifications raise a file's size, and a loopback call lowers it.
 - [Page faults on released data](page-faults.md): the fault fails, and `ptrace` stops the thread until the restore ends.
 - [Kernel lock queues](lock-queues.md): a probe joins each slow queue to enforce the 30 s bound.
+- [One budget for an outage](outage-budget.md): stalled requests share a deadline, whichever locks their waiters need.
 - [Path walks](path-walks.md): the kernel checks permissions, and leases answer its requests.
 - [Caller inspection](caller-inspection.md): what the mount reads in `/proc`, and how it avoids that on ordinary calls.
 - [Untraceable callers](untraceable-callers.md): callers outside the PID namespace are refused, and untraceable ones get a slow path.

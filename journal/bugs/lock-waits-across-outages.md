@@ -1,11 +1,14 @@
-# Open: a call that waits for a kernel lock in an outage takes over 30 s
+# A call that waited for a kernel lock across outages took over 30 s
 
-**Found by** two seeds of `firn_mount_sim --split`, without takeovers. Later changes shift the seeds. A `rename` also took over 30 s in 1 of 2,000 seeds without options and in
-1 of 1,000 with `--split --takeovers`; those traces were not read.
+**Found by** `firn_mount_sim`, in 3 of 6,000 seeds.
 
 | Seed | Trace |
 | --- | --- |
 | 7001793 | All metadata nodes are paused three times, with gaps of 0.1 s and 2 s. A `rename` spends 15.5 s on its path in the first two pauses. It then waits for a kernel lock through the third, and sends no request that the mount could fail |
 | 7002923 | A `write` holds a page's lock for 10.1 s and times out. A `sendfile` of that page sends its first request only then, and that is still unanswered 20 s later |
 
-In both, the mount's timeouts cover only a part of the call. No fix was tried.
+**Cause.** The mount's timeouts each covered only a part of the call.
+
+**Fix.** Stalled requests [share one deadline](../outage-budget.md), which has the cost. A page fill subtracts the time of the requests on its file that have just failed.
+
+**Test.** `mount_sim_outage_seeds` in CTest, and `OutageBudgetTest.RepeatedShortOutagesAddUp`.

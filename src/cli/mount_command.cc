@@ -18,6 +18,7 @@
 #include "common/escape.h"
 #include "fuse/handlers/control_handler.h"
 #include "fuse/kernel/kernel_read_ahead.h"
+#include "fuse/kernel_options.h"
 #include "fuse/mount.h"
 #include "fuse/mount_point.h"
 #include "fuse/request_counts.h"
@@ -46,6 +47,7 @@ struct MountArguments {
   bool invalidates_only_times = true;
   bool refuses_restores = false;
   bool keeps_access_times = false;
+  unsigned mount_attributes = 0;
   bool takes_over = false;
   bool reloads = false;
   ClientOptions client;
@@ -144,6 +146,7 @@ ExitStatus RunMountCommand(MountArguments& arguments) {
        .credentials = credentials,
        .mount_point = mount_point,
        .client = client,
+       .mount_attributes = arguments.mount_attributes,
        .cache_file_names = arguments.cache_file_names,
        .allows_outdated_directory_times = arguments.allows_outdated_directory_times,
        .invalidates_only_times = arguments.invalidates_only_times,
@@ -182,6 +185,11 @@ void AddMountCommand(CLI::App& app, ExitStatus& exit_status) {
   command.add_flag("--no-restore-on-read", arguments->refuses_restores,
                    "Reading released data fails with ENOMEDIUM and starts no restore");
   command.add_flag("--noatime", arguments->keeps_access_times, "Reads on this mount update no atime");
+  for (const KernelOption& option : kKernelOptions) {
+    command.add_flag_callback(
+        fmt::format("--{}", option.name), [arguments, option] { arguments->mount_attributes |= option.attribute; },
+        fmt::format("The option {} of mount(8). A takeover does not change it", option.name));
+  }
   AddMonitoringOptions(command, arguments->monitoring);
   AddReadyOption(command, arguments->ready_descriptor);
   for (CLI::Option* option : command.get_options()) {

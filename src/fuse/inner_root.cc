@@ -19,7 +19,7 @@ namespace {
 constexpr int kPollMilliseconds = 1;
 
 // The same options as those that libfuse passes for an ordinary mount by root. The result is negative after a failure.
-UniqueDescriptor CreateOuterMount(int device, bool updates_access_times) {
+UniqueDescriptor CreateOuterMount(int device, unsigned attributes) {
   const UniqueDescriptor context(OpenFileSystemContext("fuse", FSOPEN_CLOEXEC));
   const std::pair<const char*, std::string> values[] = {{"source", "firn"},
                                                         {"subtype", "firn"},
@@ -33,8 +33,8 @@ UniqueDescriptor CreateOuterMount(int device, bool updates_access_times) {
   for (const char* key : {"default_permissions", "allow_other"})
     is_configured &= ConfigureFileSystem(context.Get(), FSCONFIG_SET_FLAG, key) == 0;
   if (!is_configured || ConfigureFileSystem(context.Get(), FSCONFIG_CMD_CREATE) != 0) return UniqueDescriptor(-1);
-  const unsigned attributes = MOUNT_ATTR_NOSUID | MOUNT_ATTR_NODEV | (updates_access_times ? 0 : MOUNT_ATTR_NOATIME);
-  return UniqueDescriptor(CreateDetachedMount(context.Get(), FSMOUNT_CLOEXEC, attributes));
+  return UniqueDescriptor(
+      CreateDetachedMount(context.Get(), FSMOUNT_CLOEXEC, MOUNT_ATTR_NOSUID | MOUNT_ATTR_NODEV | attributes));
 }
 
 // Returns 0 or an errno. With `device` in its descriptor table, the thread could outlive a killed mount.
@@ -78,10 +78,10 @@ int ServeLookupOfInnerRoot(fuse_session* session, int outer_mount, std::string& 
 
 }  // namespace
 
-Result<bool> MountInnerRoot(fuse_session* session, const std::filesystem::path& mount_point, bool updates_access_times,
+Result<bool> MountInnerRoot(fuse_session* session, const std::filesystem::path& mount_point, unsigned attributes,
                             std::string& init_request) {
   UniqueDescriptor device(open("/dev/fuse", O_RDWR | O_CLOEXEC | O_NONBLOCK));
-  const UniqueDescriptor outer_mount = CreateOuterMount(device.Get(), updates_access_times);
+  const UniqueDescriptor outer_mount = CreateOuterMount(device.Get(), attributes);
   if (outer_mount.Get() < 0 || UniqueDescriptor(CloneMount(outer_mount.Get(), "")).Get() < 0) return false;
   // The session closes its descriptor.
   const std::string device_path = fmt::format("/dev/fd/{}", fcntl(device.Get(), F_DUPFD_CLOEXEC, 0));

@@ -12,8 +12,8 @@ namespace firn {
 
 // Connects `session` to a new mount on `mount_point`, and serves and stores its INIT request. Returns false, without
 // any effect, unless the process has CAP_SYS_ADMIN and the kernel can clone a detached mount. libfuse does not unmount
-// the result.
-Result<bool> MountInnerRoot(fuse_session* session, const std::filesystem::path& mount_point, bool updates_access_times,
+// the result. `attributes` are those of fsmount(2).
+Result<bool> MountInnerRoot(fuse_session* session, const std::filesystem::path& mount_point, unsigned attributes,
                             std::string& init_request);
 
 }  // namespace firn

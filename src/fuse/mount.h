@@ -15,6 +15,7 @@ struct MountOptions {
   CredentialPaths credentials;
   std::filesystem::path mount_point;
   ClientOptions client;
+  unsigned mount_attributes = 0;  // Of kKernelOptions. A takeover keeps those of the running mount.
 
   // Lets the kernel cache the names of files as it does those of directories. A repeated stat then needs no request,
   // but an unlink or rename on another mount waits for this mount's directory lock, for up to a second. Turn it on for

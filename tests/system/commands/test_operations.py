@@ -154,6 +154,35 @@ def test_mount_helper_mounts_read_only(shared_cluster, tmp_path):
 
 
 @requires_root
+def test_mount_helper_restricts_the_mount_in_other_namespaces(shared_cluster, tmp_path):
+    """A service with PrivateTmp= receives each new mount, but no remount."""
+    subprocess.run(["mount", "--make-shared", "-t", "tmpfs", "tmpfs", tmp_path], check=True)
+    command = ["unshare", "--mount", "--propagation", "slave", "sh", "-c", "echo; read line; cat /proc/self/mountinfo"]
+    try:
+        service = shared_cluster.spawn(*command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+        service.stdout.readline()
+        with run_mount_helper(shared_cluster, tmp_path, "ro,noexec,nosymfollow") as result:
+            assert (result.returncode, result.stderr) == (0, "")
+            mounts = [line.split() for line in service.communicate("\n")[0].splitlines()]
+    finally:
+        subprocess.run(["umount", "--lazy", tmp_path], check=True)
+    (options,) = (fields[5].split(",") for fields in mounts if fields[4] == f"{tmp_path}/mount\\040point")
+    assert {"ro", "noexec", "nosymfollow"} <= set(options)
+
+
+@requires_root
+@pytest.mark.parametrize("level", ["mount", "superblock"])
+def test_mount_helper_remounts_a_read_only_mount_writable(shared_cluster, tmp_path, level):
+    with run_mount_helper(shared_cluster, tmp_path, "ro") as result:
+        if level == "superblock":  # As on the kernels where libfuse makes the mount.
+            command = ["mount", "--internal-only", "--options-mode=ignore", "-oremount,ro", "firn", result.args[2]]
+            subprocess.run(command, check=True)
+        subprocess.run([*result.args[:-1], "remount,rw"], check=True)
+        (tmp_path / "mount point" / level).mkdir()
+    assert (shared_cluster.mounts[0] / level).is_dir()
+
+
+@requires_root
 def test_mount_all_skips_a_mounted_directory(shared_cluster, tmp_path):
     """mount(8) finds the helper in /sbin, which a private mount namespace replaces."""
     (tmp_path / "fstab").write_text(f"firn {shared_cluster.mounts[0]} firn _netdev 0 0\n")
