@@ -54,7 +54,7 @@ Status SetClass(const pb::ClassPolicy& policy, pb::ClassRegistry& registry) {
   if (found == classes.end() && classes.size() >= kMaxClassCount)
     return {pb::NO_SPACE, fmt::format("There are already {} classes", kMaxClassCount)};
   pb::ClassPolicy& stored = found != classes.end() ? *found : *classes.Add();
-  const bool restarts_period = stored.delete_unused_after_ms() != policy.delete_unused_after_ms();
+  const bool restarts_period = stored.SerializeAsString() != policy.SerializeAsString();
   for (pb::ClassRoot& root : *registry.mutable_roots()) {
     if (restarts_period && root.class_name() == policy.name()) RestartPeriod(registry, root);
   }
@@ -88,7 +88,6 @@ Status ApplyClass(const std::string& name, Fid directory, pb::ClassRegistry& reg
     return {pb::NO_SPACE,
             fmt::format("{} directories already have a class, or have recently lost one", kMaxClassRootCount)};
   pb::ClassRoot& root = found != roots.end() ? *found : *roots.Add();
-  if (root.class_name() == name) return {};
   root.set_directory(directory);
   root.set_class_name(name);
   RestartPeriod(registry, root);

@@ -15,7 +15,8 @@ Task<Result<Fid>> FetchParentDirectory(ShardRouter& router, Fid directory);
 
 Status MakeMissingClassError(std::string_view name);
 
-// Sets, removes, applies or unapplies a class, and returns once all shards have the result. A repeat changes nothing.
+// Sets, removes, applies or unapplies a class, and returns once all shards have the result. Each apply, and each set
+// that changes the policy, restarts the period of expiry.
 Task<Status> ChangeClasses(ShardRouter& router, Fid directory, pb::ClassJob job);
 
 }  // namespace firn

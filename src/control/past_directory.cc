@@ -88,6 +88,7 @@ Task<Status> AddPredecessors(JobContext& context, std::vector<PastDirectory>& di
       predecessor.ancestors_sharing_time = predecessor.GetSharingTime();
       if (predecessor.successor == 0) predecessor.successor = predecessor.GetFid();
       predecessor.permissions = record.attributes();
+      predecessor.permissions.set_former_class(directories[index].permissions.former_class());
       predecessor.is_deleted = true;
       predecessor.deletion_time = record.time();
       predecessor.min_entry_count = record.min_entry_count();

@@ -4,9 +4,11 @@
 
 #include "cluster/meta_methods.h"
 #include "cluster/quota_methods.h"
+#include "common/escape.h"
 #include "common/permissions.h"
 #include "common/transient_errors.h"
 #include "common/usage.h"
+#include "control/class_changes.h"
 #include "control/undelete_protection.h"
 
 namespace firn {
@@ -90,7 +92,22 @@ Task<Status> UndeleteWriter::CreateDirectory(UndeleteDestination& destination, c
   destination.fid = permissions.fid();
   destination.permissions = std::move(permissions);
   destination.keeps_mtime = true;
-  co_return Status();
+  co_return result.error() == pb::OK ? co_await ApplyFormerClass(destination.fid, source) : Status();
+}
+
+// Only the first directory that is created from a record gets the class, or one user could fill the registry. In any
+// other, and after a failure, the shard keeps the files from expiring.
+Task<Status> UndeleteWriter::ApplyFormerClass(Fid directory, const PastDirectory& source) {
+  const bool is_first_successor =
+      source.is_deleted && source.id.sequence() != 0 && (source.successor == 0 || source.successor == source.id.fid());
+  if (source.permissions.former_class().empty() || !is_first_successor) co_return Status();
+  pb::ClassJob job;
+  job.set_apply(source.permissions.former_class());
+  const Status status = co_await ChangeClasses(context_.client.GetRouter(), directory, job);
+  if (status.ok() || status.code() == pb::NOT_FOUND) co_return Status();
+  co_return Status(status.code(),
+                   fmt::format("The directory {} is back without its class \"{}\": {}", EscapeName(source.id.name()),
+                               EscapeName(job.apply()), status.ToString()));
 }
 
 Task<> UndeleteWriter::UndeleteFiles(UndeleteDestination& destination, std::vector<File> files) {

@@ -39,6 +39,7 @@ class UndeleteWriter {
   Task<Status> CheckCreation(const UndeleteDestination& destination, const PastDirectory& source,
                              const DeletedEntry* file);
   Task<Status> CreateDirectory(UndeleteDestination& destination, const PastDirectory& source);
+  Task<Status> ApplyFormerClass(Fid directory, const PastDirectory& source);
   Status CheckEntry(const DeletedEntry& entry) const;
   pb::Undelete MakeRequest(const UndeleteDestination& destination, const pb::DeletionId& id, uint32_t mode) const;
   // For an entry that is another name of an existing file, or that is about to become one.

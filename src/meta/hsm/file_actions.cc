@@ -377,7 +377,8 @@ ErrorCode ReleaseIfAllowed(ShardState& state, pb::Inode& inode, const pb::Releas
   if (check.error() != pb::OK) return check.error();
   if (!NamesObject(inode, check.confirmed_object())) return pb::NOT_ARCHIVED;
   ReleaseContent(state, inode);
-  if (rules::kReleasesRemovePins.AppliesTo(state.entry_version()))
+  if (rules::kReleasesRemovePins.AppliesTo(state.entry_version()) &&
+      !rules::kProtectionsAreKept.AppliesTo(state.entry_version()))
     RemovePins(inode, [](const pb::Pin&) { return true; });
   state.PutInode(inode);
   return pb::OK;

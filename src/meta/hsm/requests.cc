@@ -73,8 +73,9 @@ void RequestUnpin(ShardState& state, pb::Inode& inode, const pb::Credentials& ca
 
 uint64_t RequestRestore(ShardState& state, pb::Inode& inode, uint32_t uid, const pb::HsmFile& file,
                         bool has_blocked_reader) {
+  const bool is_use = RecordUseForExpiry(state, inode);
   if (!inode.attributes().is_released()) {
-    if (file.pin_duration_ms() != 0) state.PutInode(inode);
+    if (is_use || file.pin_duration_ms() != 0) state.PutInode(inode);
     return 0;
   }
   const uint64_t action_id =
@@ -87,8 +88,9 @@ ErrorCode RequestRelease(ShardState& state, pb::Inode& inode, const pb::MutateCo
   if (inode.attributes().is_released()) {
     if (!IsArchivedAndClean(inode)) return pb::NOT_ARCHIVED;
     // Pins outlast a restore that has failed or was cancelled.
-    if (inode.attributes().action() == pb::ACTION_NONE ||
-        rules::kReleasesUnpinDuringActions.AppliesTo(state.entry_version()))
+    if (!rules::kProtectionsAreKept.AppliesTo(state.entry_version()) &&
+        (inode.attributes().action() == pb::ACTION_NONE ||
+         rules::kReleasesUnpinDuringActions.AppliesTo(state.entry_version())))
       RequestUnpin(state, inode, pb::Credentials());
     return pb::OK;
   }
@@ -98,6 +100,14 @@ ErrorCode RequestRelease(ShardState& state, pb::Inode& inode, const pb::MutateCo
   const bool awaits_rebuild =
       check.error() == pb::NOT_ARCHIVED && IsArchivedAndClean(inode) && NamesObject(inode, check.confirmed_object());
   return error == pb::NOT_ARCHIVED && awaits_rebuild ? pb::UNAVAILABLE : error;
+}
+
+// The pins of other users outlast a release.
+void UnpinReleasedFile(ShardState& state, pb::Inode& inode, uint32_t uid) {
+  if (!rules::kProtectionsAreKept.AppliesTo(state.entry_version()) || GetPinEnd(inode) == 0) return;
+  RemovePinForRelease(inode, uid);
+  inode.mutable_tiering()->clear_grace_end_ms();
+  state.PutInode(inode);
 }
 
 void RequestCancel(ShardState& state, pb::Inode& inode) {
@@ -133,6 +143,7 @@ pb::ItemResult ApplyItem(ShardState& state, const pb::MutateCommand& command, in
       break;
     case pb::HSM_RELEASE:
       result.set_error(RequestRelease(state, *inode, command, index));
+      if (result.error() == pb::OK) UnpinReleasedFile(state, *inode, command.caller().uid());
       break;
     case pb::HSM_CANCEL:
       RequestCancel(state, *inode);
@@ -197,7 +208,11 @@ ErrorCode ChangeFlags(const ShardState& state, const pb::Credentials& caller, co
     }
     user_flags |= added_flags;
   }
-  inode.set_hsm_flags(new_flags | ToUserFlags(user_flags & new_flags));
+  const bool keeps_sparing = rules::kProtectionsAreKept.AppliesTo(state.entry_version()) &&
+                             (inode.hsm_flags() & (pb::HSM_USER_NO_ARCHIVE | pb::HSM_FORMER_USER_NO_ARCHIVE)) != 0 &&
+                             (new_flags & ~user_flags & pb::HSM_NO_ARCHIVE) != 0;
+  inode.set_hsm_flags(new_flags | ToUserFlags(user_flags & new_flags) |
+                      (keeps_sparing ? pb::HSM_FORMER_USER_NO_ARCHIVE : pb::HSM_NO_FLAG));
   return pb::OK;
 }
 

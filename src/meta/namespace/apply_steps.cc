@@ -10,6 +10,7 @@
 #include "meta/namespace/steps.h"
 #include "meta/namespace/undelete.h"
 #include "meta/state/change_log.h"
+#include "meta/state/class_state.h"
 #include "meta/state/deletions.h"
 #include "meta/state/parents.h"
 #include "meta/state/partitions.h"
@@ -139,6 +140,7 @@ void ChangeLinks(ShardState& state, const pb::Step& change, const Steps& steps) 
   if (step.new_parent() != 0) attributes.set_parent(step.new_parent());
   UpdateParents(state, step, inode);
   MergePartitionRemovals(step.removals(), inode);
+  RecordLinkChangeForClasses(state, change, inode);
   std::string deletion_key = RecordDeletion(state, change, inode);
   if (step.new_parent() != 0) attributes.set_sharing_time(change.check_time());
   if (step.has_name_project()) inode.set_may_span_projects(true);

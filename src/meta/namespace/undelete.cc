@@ -4,11 +4,13 @@
 
 #include <algorithm>
 
+#include "common/command_rules.h"
 #include "common/partitions.h"
 #include "common/permissions.h"
 #include "common/sparse_map.h"
 #include "meta/hsm/detached_objects.h"
 #include "meta/hsm/records.h"
+#include "meta/state/class_state.h"
 #include "meta/state/deletions.h"
 #include "meta/state/pins.h"
 #include "meta/state/versions.h"
@@ -113,6 +115,8 @@ ErrorCode FillCreation(const ShardState& state, const Intents& intents, const pb
   const bool is_deleted_directory = request.type() == S_IFDIR && source.attributes().link_count() == 0;
   if (is_deleted_directory && state.entry_version() >= pb::COMMAND_VERSION_FORMAT_4)
     attributes.set_predecessor(request.id().SerializeAsString());
+  if (request.type() == S_IFDIR && rules::kDirectoriesKeepTheirClass.AppliesTo(state.entry_version()))
+    attributes.set_former_class(GetDirectoryClass(ReadClassRegistry(state), source.attributes()));
   if (file->content == pb::CONTENT_OUTDATED) attributes.set_mtime(state.entry_time());
   // A privileged program may have been deleted for a reason.
   if (request.type() == S_IFREG && !IsOwnerOrSuperuser(caller, attributes)) {

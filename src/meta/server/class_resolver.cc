@@ -42,11 +42,12 @@ void ClassResolver::HandleApplied(const pb::ClassCommand& command) {
 void ClassResolver::LoadRegistry() {
   registry_ = std::make_shared<pb::ClassRegistry>(ReadClassRegistry(core_.GetState()));
   uint64_t min_period_ms = UINT64_MAX;
-  has_archive_rules_ = false;
+  has_archive_rules_ = has_expiry_ = false;
   for (const pb::ClassRoot& root : registry_->roots()) {
     const pb::ClassPolicy* policy = FindClass(*registry_, root.class_name());
     if (policy == nullptr) continue;
     has_archive_rules_ |= policy->no_archive() || policy->has_archive_after_ms();
+    has_expiry_ |= policy->has_delete_unused_after_ms();
     for (const uint64_t period_ms : {policy->release_after_ms(), policy->delete_unused_after_ms()}) {
       if (period_ms != 0) min_period_ms = std::min(min_period_ms, period_ms);
     }
@@ -56,13 +57,37 @@ void ClassResolver::LoadRegistry() {
 
 Task<Ancestry> ClassResolver::FetchAncestry(std::set<Fid> directories, pb::ReadAncestorsRequest options,
                                             Fid extra_root) {
+  return FetchAncestryBelow(std::move(directories), std::move(options), [this, extra_root](Fid fid) {
+    return fid == extra_root || FindAppliedClass(*registry_, fid) != nullptr;
+  });
+}
+
+Task<bool> ClassResolver::MayHaveMoved(Fid directory, uint64_t min_age_ms) {
+  pb::ReadAncestorsRequest options;
+  options.set_min_age_ms(min_age_ms);
+  const Ancestry ancestry = co_await FetchAncestryBelow({directory}, options, [](Fid /*fid*/) { return false; });
+  co_return ancestry.ListAncestors(directory).back() != kRootFid ||
+      std::ranges::any_of(ancestry.directories, [](const auto& entry) { return entry.second.is_recently_moved(); });
+}
+
+Task<bool> ClassResolver::ProbeShards() {
+  const pb::ReadAncestorsRequest request;
+  std::vector<Task<Result<pb::ReadAncestorsResponse>>> calls;
+  for (ShardId shard = kFirstShard; shard <= core_.GetRouter().GetMap().open_shard_count(); ++shard) {
+    if (shard != core_.GetShardId())
+      calls.push_back(core_.GetRouter().Call(shard, methods::kReadAncestors, request, GetNow() + kAncestryTimeout));
+  }
+  co_return std::ranges::all_of(co_await WhenAll(std::move(calls)), &Result<pb::ReadAncestorsResponse>::ok);
+}
+
+Task<Ancestry> ClassResolver::FetchAncestryBelow(std::set<Fid> directories, pb::ReadAncestorsRequest options,
+                                                 Function<bool(Fid)> is_root) {
   Ancestry ancestry;
   std::set<ShardId> failed_shards;
   while (!directories.empty()) {
     std::map<ShardId, pb::ReadAncestorsRequest> requests;
     for (const Fid fid : std::exchange(directories, {})) {
-      if (fid == 0 || fid == kRootFid || fid == extra_root || ancestry.directories.contains(fid)) continue;
-      if (FindAppliedClass(*registry_, fid) != nullptr) continue;
+      if (fid == 0 || fid == kRootFid || ancestry.directories.contains(fid) || is_root(fid)) continue;
       if (failed_shards.contains(GetShard(fid))) {
         ancestry.unreadable_directories.insert(fid);
         continue;
@@ -113,9 +138,10 @@ Task<Result<pb::ReadAncestorsResponse>> ClassResolver::ReadAncestors(const CallC
     const std::shared_ptr<const pb::Inode> inode = core_.GetState().GetSharedInode(fid);
     if (!inode) continue;
     directory.set_parent(inode->attributes().parent());
-    // Each move to another directory sets the sharing_time.
-    const WallTime move_time = inode->attributes().sharing_time();
-    directory.set_is_recently_moved(move_time != 0 && ToEpochMilliseconds(move_time) >= cutoff_ms);
+    // Before format 5, only the sharing_time has recorded a move to another directory.
+    const WallTime move_time = std::max(inode->rename_time(), inode->attributes().sharing_time());
+    directory.set_is_recently_moved((move_time != 0 && ToEpochMilliseconds(move_time) >= cutoff_ms) ||
+                                    AwaitsClass(*registry_, inode->attributes()));
   }
   co_return response;
 }

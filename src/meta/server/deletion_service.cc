@@ -1,5 +1,7 @@
 #include "meta/server/deletion_service.h"
 
+#include <sys/stat.h>
+
 #include <algorithm>
 #include <limits>
 
@@ -11,6 +13,7 @@
 #include "meta/coordinator/execute.h"
 #include "meta/hsm/detached_objects.h"
 #include "meta/hsm/records.h"
+#include "meta/state/class_state.h"
 #include "meta/state/deletions.h"
 #include "meta/state/history.h"
 #include "meta/state/partitions.h"
@@ -108,6 +111,10 @@ class PageBuilder {
       }
     }
     name.set_allocated_attributes(file->record.mutable_inode()->release_attributes());
+    if (S_ISDIR(name.attributes().mode())) {
+      if (!registry_) registry_ = ReadClassRegistry(state_);
+      name.mutable_attributes()->set_former_class(GetDirectoryClass(*registry_, name.attributes()));
+    }
     name.set_content(file->content);
     name.set_is_owner_only(file->is_owner_only);
     name.set_min_entry_count(file->record.inode().deletion_count());
@@ -118,6 +125,7 @@ class PageBuilder {
   const pb::ListDeletedRequest& request_;
   pb::ListDeletedResponse response_;
   std::map<int, pb::ArchiveObject> unverified_objects_;
+  std::optional<pb::ClassRegistry> registry_;
   std::string name_;
   int record_count_ = 0;
   int generation_count_ = 0;

@@ -46,7 +46,7 @@ Task<Result<pb::SweepResponse>> SweepService::Sweep(const CallContext& /*context
   if (policy->has_delete_unused_after_ms()) {
     const uint64_t period_ms = policy->delete_unused_after_ms();
     std::vector<File> expired_files = files;
-    const std::set<Fid> directories = co_await SelectExpiredFiles(request, period_ms, expired_files);
+    const std::set<Fid> directories = co_await SelectExpiredFiles(request, *policy, expired_files);
     if (is_dry_run) {
       for (const File& file : expired_files) AddDueFile(pb::DueFile::DELETE, file.entry.name(), *file.inode, response);
     } else if (!expired_files.empty() && (co_await DeleteFiles(request, period_ms, expired_files, directories)).ok()) {
@@ -104,14 +104,18 @@ std::vector<SweepService::File> SweepService::ReadPage(const pb::SweepRequest& r
   return files;
 }
 
-Task<std::set<Fid>> SweepService::SelectExpiredFiles(const pb::SweepRequest& request, uint64_t period_ms,
+Task<std::set<Fid>> SweepService::SelectExpiredFiles(const pb::SweepRequest& request, const pb::ClassPolicy& policy,
                                                      std::vector<File>& files) {
   const ShardState& state = core_.GetState();
+  const uint64_t period_ms = policy.delete_unused_after_ms();
   const uint64_t cutoff_ms = request.has_dry_run_policy()
                                  ? GetWallCutoff(period_ms)
                                  : GetExpiryCutoff(state, *classes_.GetRegistry(), request.root()).value_or(0);
-  std::erase_if(files,
-                [&](const File& file) { return IsOpen(file) || !IsDueForExpiry(state, *file.inode, cutoff_ms); });
+  std::erase_if(files, [&](const File& file) {
+    const bool may_have_left_class = policy.no_archive() && file.inode->recovery_doubt() == pb::DOUBT_ARCHIVED;
+    const bool may_lose_undelete = state.header().skips_deletion_records() && file.inode->hsm().has_object();
+    return IsOpen(file) || may_have_left_class || may_lose_undelete || !IsDueForExpiry(state, *file.inode, cutoff_ms);
+  });
   if (!request.has_dry_run_policy()) {
     // One entry changes a link count once.
     const auto duplicates = std::ranges::unique(files, {}, [](const File& file) { return file.entry.fid(); });
@@ -165,6 +169,7 @@ Task<Status> SweepService::VerifyDirectories(const pb::SweepRequest& request, ui
 
 Task<Status> SweepService::DeleteFiles(const pb::SweepRequest& request, uint64_t period_ms,
                                        const std::vector<File>& files, const std::set<Fid>& directories) {
+  if (co_await classes_.MayHaveMoved(request.root(), GetMinUseAgeMs(period_ms))) co_return pb::ENTRY_CHANGED;
   pb::ClassCommand::Expiry expiry;
   expiry.set_registry_version(request.registry_version());
   expiry.set_root(request.root());

@@ -27,7 +27,8 @@ class SweepService {
   std::vector<File> ReadPage(const pb::SweepRequest& request, pb::SweepResponse& response) const;
   // Removes those of `files` that are not due, or that have a name which has not been in the tree for the whole period.
   // Returns the directories on which that depends.
-  Task<std::set<Fid>> SelectExpiredFiles(const pb::SweepRequest& request, uint64_t period_ms, std::vector<File>& files);
+  Task<std::set<Fid>> SelectExpiredFiles(const pb::SweepRequest& request, const pb::ClassPolicy& policy,
+                                         std::vector<File>& files);
   Task<std::map<Fid, std::vector<Fid>>> FindOldPaths(const pb::SweepRequest& request, uint64_t period_ms,
                                                      std::set<Fid> directories);
   Task<Status> VerifyDirectories(const pb::SweepRequest& request, uint64_t period_ms, const std::set<Fid>& directories);

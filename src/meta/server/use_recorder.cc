@@ -45,11 +45,15 @@ Task<Status> UseRecorder::RunClock(Duration resolution) {
   const Duration interval = std::min(resolution / 2, kMaxTickInterval);
   TimePoint counted_time = GetNow();
   TimePoint next_scan_time = GetNow();
+  bool have_shards_served = false;
   while (classes_.GetUseResolution() == resolution) {
     if (GetNow() >= next_scan_time) {
       next_scan_time = GetNow() + resolution;
       FIRN_CO_RETURN_IF_ERROR(co_await RecordOpenFiles());
     }
+    // A path can lead through any shard, so the outage of one may keep users from the files of all.
+    const bool do_shards_serve = !classes_.HasExpiry() || co_await classes_.ProbeShards();
+    if (!std::exchange(have_shards_served, do_shards_serve) || !do_shards_serve) counted_time = GetNow();
     // A leader that was paused or slow has recorded nothing meanwhile.
     counted_time = std::max(counted_time, GetNow() - 2 * interval);
     tick.set_advance_clock_ms(ToMilliseconds(GetNow() - counted_time));

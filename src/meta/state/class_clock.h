@@ -5,7 +5,8 @@
 #include "proto/class.pb.h"
 
 // The times in inodes are wall times, and a wall clock can step. So a period is measured in uptime: the monotonic time
-// for which leaders of the shard have recorded uses. The clock keeps a lower bound of the wall time at each uptime.
+// for which leaders of the shard have recorded uses while all other shards served. The clock keeps a lower bound of the
+// wall time at each uptime.
 namespace firn::meta {
 
 inline constexpr int kMaxClockSegmentCount = 32;

@@ -114,11 +114,36 @@ bool IsDueForExpiry(const ShardState& state, const pb::Inode& file, uint64_t cut
   const pb::Attributes& attributes = file.attributes();
   if (!S_ISREG(attributes.mode()) || attributes.link_count() == 0 || attributes.action() != pb::ACTION_NONE)
     return false;
-  if (IsPinned(file) || (file.hsm_flags() & pb::HSM_NO_RELEASE) != 0) return false;
+  if (IsSparedFromExpiry(file) || file.recovery_doubt() == pb::DOUBT_MOVED) return false;
+  if (rules::kRestoresAndUnpinsAreUses.AppliesTo(state.entry_version()) &&
+      std::max(file.last_use_time_s() * 1000 + 999, file.released_pin_end_ms()) >= cutoff_ms)
+    return false;
   // The class of each name must be known.
   if (HasUnrecordedParents(state) || std::cmp_not_equal(file.parents_size(), attributes.link_count())) return false;
   return std::max({GetRecordedUseMs(file), ToEpochMilliseconds(attributes.atime()),
                    ToEpochMilliseconds(attributes.mtime())}) < cutoff_ms;
+}
+
+std::string GetDirectoryClass(const pb::ClassRegistry& registry, const pb::Attributes& directory) {
+  const pb::ClassRoot* root = FindClassRoot(registry, directory.fid());
+  return root != nullptr ? root->class_name() : directory.former_class();
+}
+
+bool AwaitsClass(const pb::ClassRegistry& registry, const pb::Attributes& directory) {
+  return !directory.former_class().empty() && FindClassRoot(registry, directory.fid()) == nullptr;
+}
+
+void RecordLinkChangeForClasses(const ShardState& state, const pb::Step& change, pb::Inode& inode) {
+  pb::Attributes& attributes = *inode.mutable_attributes();
+  if (!S_ISDIR(attributes.mode())) {
+    if (change.change_links().added_parent() != 0) inode.clear_recovery_doubt();
+  } else if (attributes.link_count() == 0) {
+    // The next change of the registry drops the directory's record.
+    if (rules::kDirectoriesKeepTheirClass.AppliesTo(state.entry_version()))
+      attributes.set_former_class(GetDirectoryClass(ReadClassRegistry(state), attributes));
+  } else if (rules::kDirectoryRenamesAreTimed.AppliesTo(state.entry_version())) {
+    inode.set_rename_time(state.entry_time());
+  }
 }
 
 bool IsStillDue(const ShardState& state, const pb::ClassCommand::Expiry& expiry) {

@@ -28,6 +28,14 @@ std::optional<uint64_t> GetExpiryCutoff(const ShardState& state, const pb::Class
 // The conditions that the inode alone decides.
 bool IsDueForExpiry(const ShardState& state, const pb::Inode& file, uint64_t cutoff_ms);
 
+// The class that is applied to `directory` itself, or that its deleted original had. Empty if there is none.
+std::string GetDirectoryClass(const pb::ClassRegistry& registry, const pb::Attributes& directory);
+// An undeleted directory whose original had a class. Nothing below it expires until it has a record in `registry`.
+bool AwaitsClass(const pb::ClassRegistry& registry, const pb::Attributes& directory);
+
+// Notes in `inode`, whose link count is already updated, what expiry and undelete need to know about `change`.
+void RecordLinkChangeForClasses(const ShardState& state, const pb::Step& change, pb::Inode& inode);
+
 // These enclose the steps of `expiry`.
 bool IsStillDue(const ShardState& state, const pb::ClassCommand::Expiry& expiry);
 void RecordExpiredLinks(ShardState& state, const pb::ClassCommand::Expiry& expiry);

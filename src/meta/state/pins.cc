@@ -55,6 +55,10 @@ bool IsPinnedByFlag(const pb::Inode& inode) {
 
 bool IsPinned(const pb::Inode& inode) { return !inode.tiering().pins().empty() || IsPinnedByFlag(inode); }
 
+bool IsSparedFromExpiry(const pb::Inode& inode) {
+  return IsPinned(inode) || (inode.hsm_flags() & (pb::HSM_NO_RELEASE | pb::HSM_FORMER_USER_NO_ARCHIVE)) != 0;
+}
+
 bool IsPinnedBy(const pb::Inode& inode, uint32_t uid) { return std::ranges::count(ListPinningUids(inode), uid) > 0; }
 
 std::vector<uint32_t> ListPinningUids(const pb::Inode& inode) {
@@ -141,6 +145,14 @@ void RemovePins(pb::Inode& inode, FunctionRef<bool(const pb::Pin&)> predicate) {
   if (inode.tiering().pins().empty()) return;
   auto& pins = *inode.mutable_tiering()->mutable_pins();
   pins.erase(std::remove_if(pins.begin(), pins.end(), predicate), pins.end());
+}
+
+void RemovePinForRelease(pb::Inode& inode, uint32_t uid) {
+  RemovePins(inode, [&](const pb::Pin& pin) {
+    if (pin.stage_id() != 0 || pin.uid() != uid) return false;
+    inode.set_released_pin_end_ms(std::max(inode.released_pin_end_ms(), pin.end_ms()));
+    return true;
+  });
 }
 
 }  // namespace firn::meta

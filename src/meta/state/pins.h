@@ -23,6 +23,8 @@ uint64_t GetPinnedSize(const pb::Inode& inode);
 bool IsPinnedByFlag(const pb::Inode& inode);
 // By a pin or by a flag.
 bool IsPinned(const pb::Inode& inode);
+// Whether a pin or a flag keeps `inode` from expiring.
+bool IsSparedFromExpiry(const pb::Inode& inode);
 bool IsPinnedBy(const pb::Inode& inode, uint32_t uid);
 std::vector<uint32_t> ListPinningUids(const pb::Inode& inode);
 // Whether a staging request has a pin that has not expired.
@@ -50,5 +52,9 @@ bool FitsPinLimits(const ShardState& state, const pb::Inode& inode, uint32_t uid
 ErrorCode AddPin(const ShardState& state, pb::Inode& inode, const pb::Pin& pin, const pb::PinLimits& limits);
 
 void RemovePins(pb::Inode& inode, FunctionRef<bool(const pb::Pin&)> predicate);
+
+// For a release on the request of `uid`. Removes that user's pin, which still spares the file from expiry until its
+// end.
+void RemovePinForRelease(pb::Inode& inode, uint32_t uid);
 
 }  // namespace firn::meta

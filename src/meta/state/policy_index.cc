@@ -1,5 +1,7 @@
 #include "meta/state/policy_index.h"
 
+#include <sys/stat.h>
+
 #include <algorithm>
 #include <bit>
 
@@ -40,8 +42,11 @@ void UpdateTieringState(const ShardState& state, const pb::Inode& previous, pb::
   const bool keeps_pins =
       !inode.tiering().pins().empty() && rules::kPinsOutlastResidentData.AppliesTo(state.entry_version());
   if (after.link_count() == 0 || (inode.resident_bytes() == 0 && !has_action && !needs_archive && !keeps_pins)) {
-    if (rules::kReleasesKeepLastUseTimes.AppliesTo(state.entry_version()))
+    if (rules::kRestoresAndUnpinsAreUses.AppliesTo(state.entry_version())) {
+      inode.set_last_use_time_s(std::max(inode.last_use_time_s(), GetLastUseSeconds(inode)));
+    } else if (rules::kReleasesKeepLastUseTimes.AppliesTo(state.entry_version())) {
       inode.set_last_use_time_s(GetLastUseSeconds(inode));
+    }
     inode.clear_tiering();
     return;
   }
@@ -97,6 +102,11 @@ std::optional<PolicyKey> GetPolicyKey(const pb::Inode& inode) {
 }
 
 void UpdatePolicyIndex(ShardState& state, const pb::Inode& previous, pb::Inode& inode) {
+  // A pin also ends without its user: by a step of the clock, at a limit, or when a staging request fails.
+  const bool is_restored = previous.attributes().is_released() && !inode.attributes().is_released();
+  if (S_ISREG(inode.attributes().mode()) &&
+      (is_restored || (IsSparedFromExpiry(previous) && !IsSparedFromExpiry(inode))))
+    RecordUseForExpiry(state, inode);
   if (inode.resident_bytes() == 0 && !inode.has_tiering() && !NeedsArchive(state, inode)) return;
   UpdateTieringState(state, previous, inode);
   MoveKey(state, GetPolicyKey(previous), GetPolicyKey(inode));
@@ -107,6 +117,12 @@ void ExtendGraceTime(const ShardState& state, pb::Inode& inode, uint64_t duratio
   if (duration_ms == 0) return;
   const uint64_t end_ms = ToEpochMilliseconds(state.entry_time()) + duration_ms;
   inode.mutable_tiering()->set_grace_end_ms(std::max(inode.tiering().grace_end_ms(), end_ms));
+}
+
+bool RecordUseForExpiry(const ShardState& state, pb::Inode& inode) {
+  if (!rules::kRestoresAndUnpinsAreUses.AppliesTo(state.entry_version())) return false;
+  inode.set_last_use_time_s(ToEpochMilliseconds(state.entry_time()) / 1000);
+  return true;
 }
 
 uint64_t GetLastUseSeconds(const pb::Inode& inode) {

@@ -49,6 +49,10 @@ void SetNameHint(pb::Inode& inode, Fid parent, std::string_view name);
 // The same for a name from a client, which is ignored if the shard can tell that the file has lost it since.
 void OfferNameHint(const ShardState& state, pb::Inode& inode, const pb::HsmFile& file);
 
+// Restarts the period of expiry of `inode`, and leaves its position in the queues. Returns false for an entry that does
+// not record such uses. The caller stores the inode.
+bool RecordUseForExpiry(const ShardState& state, pb::Inode& inode);
+
 // The wall time of the last write, restore or recorded open, which a release keeps. 0 if none is recorded.
 uint64_t GetLastUseSeconds(const pb::Inode& inode);
 

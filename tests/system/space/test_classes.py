@@ -130,6 +130,22 @@ def test_expired_files_are_in_the_change_log_and_can_be_undeleted(cluster):
     assert {name: (scratch / name).read_bytes() for name in list_files(scratch)} == dict.fromkeys(names, b"content")
 
 
+def test_undeleted_directory_gets_its_class_again(cluster):
+    scratch = cluster.mounts[0] / "scratch"
+    write_files(scratch, "keep/old")
+    keep = apply_class(cluster, scratch / "keep", "keep")
+    cluster.run_firn("hsm", "archive", "--wait", keep / "old")
+    cluster.run_firn("rm", "-r", keep)
+    apply_expiry(cluster)
+
+    cluster.run_firn("undelete", "-r", keep)
+
+    assert list_objects(cluster, "class", "show", keep)[0]["name"] == "keep"
+    write_files(keep, "new")
+    wait_for_expiry(scratch)
+    assert list_files(keep) == ["new", "old"]
+
+
 @pytest.mark.cluster_options(archive_quiet_time="1s")
 def test_archives_and_releases_follow_the_class(cluster):
     mount = cluster.mounts[0]

@@ -67,7 +67,12 @@ TEST_F(ClassTest, PeriodStartsWhenTheClassIsAppliedOrItsPeriodChanges) {
   ApplyExpiry();
   world.RunFor(kPeriod);
   EXPECT_TRUE(HasName(scratch, "file"));
-  ApplyExpiry();  // A repeat restarts nothing.
+  ApplyExpiry();
+  world.RunFor(kPeriod);
+  EXPECT_TRUE(HasName(scratch, "file"));
+  pb::ClassJob job;
+  *job.mutable_set() = MakePolicy("scratch", kPeriod);
+  ASSERT_EQ(ChangeClass(scratch, job), pb::OK);  // The same policy restarts nothing.
   world.RunFor(kExpiryTime - kPeriod);
   EXPECT_FALSE(HasName(scratch, "file"));
 }

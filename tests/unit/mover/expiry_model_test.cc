@@ -15,6 +15,7 @@ namespace {
 constexpr int kRunCount = 4;
 constexpr int kFileCount = 40;
 constexpr Duration kLoadDuration = 4min;
+constexpr uint64_t kFirstFormat5Seed = 13;
 
 class ExpiryModelTest : public ClassClusterTest, public testing::WithParamInterface<uint64_t> {
  protected:
@@ -39,7 +40,9 @@ class ExpiryModelTest : public ClassClusterTest, public testing::WithParamInterf
     Fid parent;
   };
 
-  ExpiryModelTest() : ClassClusterTest(GetParam()) {}
+  ExpiryModelTest() : ClassClusterTest(GetParam()) {
+    if (GetParam() >= kFirstFormat5Seed) config.feature_level = kFormat5Level;
+  }
 
   // Each /scratch/N/inner moves with its parent between /scratch, /scratch/keep and /outside.
   void BuildTree() {
@@ -206,7 +209,9 @@ TEST_P(ExpiryModelTest, DeletesExactlyTheUnusedFiles) {
   BuildTree();
   for (int worker = 0; worker < kFileCount; ++worker) tasks.Spawn(UseFiles(worker));
   world.GetFabric().SetFilter([this](const sim::Message& message) {
-    if (message.method == methods::kReadAncestors.id) expiry_started.NotifyAll();
+    // The probes of the shards' clocks, and their responses, are empty.
+    if (message.method == methods::kReadAncestors.id && (message.body == nullptr || message.body->ByteSizeLong() != 0))
+      expiry_started.NotifyAll();
     return true;
   });
   world.GetFabric().GetConditions() = {
@@ -234,7 +239,7 @@ TEST_P(ExpiryModelTest, DeletesExactlyTheUnusedFiles) {
   ExpectCleanFsck();
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, ExpiryModelTest, testing::Range<uint64_t>(1, 13));
+INSTANTIATE_TEST_SUITE_P(Seeds, ExpiryModelTest, testing::Range<uint64_t>(1, kFirstFormat5Seed + 4));
 
 }  // namespace
 }  // namespace firn::mover
