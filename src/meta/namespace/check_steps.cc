@@ -19,10 +19,12 @@ bool IsSameInode(const pb::DirectoryEntry& first, const pb::DirectoryEntry& seco
 }
 
 // The commit of an intent can follow the reply, and so the caller's next call. The entry that checks a step cannot.
-void StampStep(const ShardState& state, pb::Step& step) {
+void StampStep(const ShardState& state, const pb::Credentials& caller, pb::Step& step) {
   if (!rules::kStepsAreStamped.AppliesTo(state.entry_version())) return;
   step.set_check_time(state.entry_time());
   step.set_check_sequence(GetUniqueEntryIndex(state));
+  if (!step.change_links().old_name().empty() && rules::kDeletionQueuesArePerUser.AppliesTo(state.entry_version()))
+    step.set_caller_uid(caller.uid());
 }
 
 class StepChecker {
@@ -183,7 +185,7 @@ void CheckSteps(ShardState& state, const pb::Credentials& caller, Steps& steps, 
     if (step.change_links().has_partitions())
       AddPartitionRemoval(state, step, state.entry_time(), *check_results.mutable_removals());
     if (GetPartitionStepFid(step) != 0) CheckPartitionStep(state, caller, step, check_results);
-    StampStep(state, step);
+    StampStep(state, caller, step);
     if (step.has_create_inode()) creation = step.mutable_create_inode();
   }
   if (creation != nullptr)

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <span>
 
 #include <spdlog/spdlog.h>
 
@@ -32,6 +33,10 @@ constexpr uint64_t kMinRecordCountForGaps = 10'000;
 constexpr uint64_t kMaxStructureRecordCount = 8'000'000;
 constexpr uint64_t kMaxOtherFileRecordCount = 4'000'000;
 constexpr uint64_t kMaxRecentEmptyFileRecordCount = 1'000'000;
+// The part of those limits that a user's queue keeps, whatever other users do.
+constexpr uint64_t kGuaranteedShareDivisor = 8;
+constexpr size_t kUserQueuesPerEntry = 4;
+constexpr Duration kPageInterval = 1ms;
 
 // A page blocks the shard for about a millisecond.
 constexpr int kRecordsPerPage = 512;
@@ -136,6 +141,7 @@ class PageBuilder {
 DeletionService::DeletionService(LeaderCore& core, UndeleteMarker& marker)
     : core_(core), marker_(marker), archive_(ArchiveClient::Create(core.GetNetwork(), core.GetConfig())) {
   tasks_.Spawn(TrimQueues());
+  tasks_.Spawn(TrimUserQueues());
   tasks_.Spawn(FollowDiskSpace());
 }
 
@@ -207,8 +213,7 @@ Task<> DeletionService::FollowDiskSpace() {
   while (true) {
     co_await Sleep(kSpaceCheckInterval);
     const pb::ShardHeader& header = core_.GetState().header();
-    uint64_t record_count = 0;
-    for (const pb::DeletionQueue& queue : header.deletion_queues()) record_count += queue.end() - queue.begin();
+    const uint64_t record_count = CountAllPositions(core_.GetState());
     // Skipping goes on until creates are accepted again, so that it does not follow each compaction.
     const bool skips_records =
         core_.IsShortOfSpace() &&
@@ -218,8 +223,9 @@ Task<> DeletionService::FollowDiskSpace() {
     command.mutable_trim_deletions()->set_skips_deletion_records(skips_records);
     if (!(co_await hsm::ExecuteCommand(core_, command)).ok()) continue;
     spdlog::warn("shard {}: {}", core_.GetShardId(),
-                 skips_records ? "the metadata disks are nearly full, so files that are deleted now cannot be undeleted"
-                               : "deletions are recorded again");
+                 skips_records
+                     ? "the metadata disks are nearly full, so some files that are deleted now cannot be undeleted"
+                     : "deletions are recorded again");
   }
 }
 
@@ -232,10 +238,40 @@ Task<> DeletionService::TrimQueues() {
   }
   while (true) {
     co_await Sleep(kTrimInterval);
-    while (CanTrimDeletions(core_.GetState(), command.trim_deletions())) {
-      if (!(co_await hsm::ExecuteCommand(core_, command)).ok()) break;
-    }
+    std::ignore = co_await RepeatTrim(command);
   }
+}
+
+Task<> DeletionService::TrimUserQueues() {
+  const auto make_shared_limit = [](uint64_t count) { return UserQueueLimit{count, count / kGuaranteedShareDivisor}; };
+  // The records of archived files need those of their directories, so these never make room for another user's.
+  const UserQueueLimits limits = {
+      {DeletionQueue::kStructure, {kMaxStructureRecordCount, kMaxStructureRecordCount}},
+      {DeletionQueue::kFormerNames, make_shared_limit(kMaxStructureRecordCount)},
+      {DeletionQueue::kOtherFiles, make_shared_limit(kMaxOtherFileRecordCount)},
+      {DeletionQueue::kRecentEmptyFiles, make_shared_limit(kMaxRecentEmptyFileRecordCount)}};
+  for (uint64_t trimmed_clock_ns = 0;;) {
+    co_await Sleep(kTrimInterval);
+    const uint64_t clock_ns = core_.GetState().header().expiry_clock_ns();
+    if (clock_ns == trimmed_clock_ns && !ExceedsTotal(core_.GetState(), limits)) continue;
+    UserQueues queues;
+    while (ReadUserQueues(core_.GetState(), queues)) co_await Sleep(kPageInterval);
+    const std::vector<pb::TrimDeletionsCommand::UserQueue> trims = PlanUserTrims(core_.GetState(), queues, limits);
+    Status status;
+    for (size_t begin = 0; begin < trims.size() && status.ok(); begin += kUserQueuesPerEntry) {
+      const auto batch = std::span(trims).subspan(begin, std::min(kUserQueuesPerEntry, trims.size() - begin));
+      pb::HsmCommand command;
+      command.mutable_trim_deletions()->mutable_user_queues()->Add(batch.begin(), batch.end());
+      status = co_await RepeatTrim(std::move(command));
+    }
+    if (status.ok()) trimmed_clock_ns = clock_ns;
+  }
+}
+
+Task<Status> DeletionService::RepeatTrim(pb::HsmCommand command) {
+  while (CanTrimDeletions(core_.GetState(), command.trim_deletions()))
+    FIRN_CO_RETURN_IF_ERROR(co_await hsm::ExecuteCommand(core_, command));
+  co_return Status();
 }
 
 }  // namespace firn::meta

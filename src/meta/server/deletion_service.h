@@ -30,6 +30,9 @@ class DeletionService {
   Task<Status> DropPurgedNames(DeletionPage& page);
   Task<> FollowDiskSpace();
   Task<> TrimQueues();
+  Task<> TrimUserQueues();
+  // Until `command` has nothing left to remove.
+  Task<Status> RepeatTrim(pb::HsmCommand command);
 
   LeaderCore& core_;
   UndeleteMarker& marker_;

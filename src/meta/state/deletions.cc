@@ -14,20 +14,13 @@
 namespace firn::meta {
 namespace {
 
-// Keeps one entry's apply time below a millisecond.
-constexpr size_t kMaxTrimCount = 256;
-
-// A larger record takes several positions of its queue, so that the queue's limit also bounds its bytes.
-constexpr size_t kBytesPerQueuePosition = 1024;
+// For each user, about 8 MB of a shard's store.
+constexpr uint64_t kMaxShortageRecordCount = 16'384;
 
 constexpr Duration kMaxRecentFileAge = 10min;
 constexpr Duration kMaxDeletionPause = 1min;
 // Marks an index of a hidden partition's log, whose removals of a name follow all those on the directory's own shard.
 constexpr uint64_t kPartitionSequenceBit = uint64_t{1} << 63;
-
-std::string MakeQueueKey(int queue, uint64_t sequence) {
-  return MakeKey(Table::kDeletionQueue, static_cast<uint8_t>(queue), sequence);
-}
 
 DeletionQueue ChooseQueue(const pb::Inode& inode, WallTime now) {
   const pb::Attributes& attributes = inode.attributes();
@@ -47,35 +40,30 @@ bool HaveSameContentAndReaders(const pb::Attributes& first, const pb::Attributes
   return get_fields(first) == get_fields(second);
 }
 
-void PutExpiringRecord(ShardState& state, DeletionQueue kind, std::string key, std::string value) {
-  const int index = static_cast<int>(kind);
-  pb::ShardHeader& header = state.mutable_uncounted_header();
-  while (header.deletion_queues_size() <= index) header.add_deletion_queues();
-  pb::DeletionQueue& queue = *header.mutable_deletion_queues(index);
-  std::string item;
-  item.reserve(sizeof(uint64_t) + key.size());
-  AppendBigEndian(item, header.purge_clock_ns());
-  state.Put(MakeQueueKey(index, queue.end()), std::move(item.append(key)));
-  const bool counts_bytes = state.entry_version() >= pb::COMMAND_VERSION_FORMAT_3;
-  queue.set_end(queue.end() + 1 + (counts_bytes ? value.size() / kBytesPerQueuePosition : 0));
-  state.Put(std::move(key), std::move(value));
+// No value if the removal is to leave only a gap.
+std::optional<std::string> ChooseQueueId(const ShardState& state, const pb::Step& change, const pb::Inode& inode) {
+  const pb::Attributes& attributes = inode.attributes();
+  // The records of a directory's entries need that of the directory, and those of a file's links need the last one.
+  if (state.header().skips_deletion_records() && !S_ISDIR(attributes.mode()) && !inode.has_deleted_links()) {
+    if (!change.has_caller_uid() || !inode.hsm().has_object()) return std::nullopt;
+    std::string id = MakeQueueId(DeletionQueue::kShortageArchives, change.caller_uid(), attributes.uid());
+    return CountPositions(state, id) < kMaxShortageRecordCount ? std::optional(std::move(id)) : std::nullopt;
+  }
+  const DeletionQueue kind = ChooseQueue(inode, state.entry_time());
+  if (!change.has_caller_uid() || kind == DeletionQueue::kArchivedFiles) return MakeQueueId(kind);
+  return MakeQueueId(attributes.link_count() != 0 ? DeletionQueue::kFormerNames : kind, change.caller_uid(),
+                     attributes.uid());
 }
 
 // One record stands for all removals from `parent` that leave none of their own.
 void RecordGap(ShardState& state, Fid parent, pb::DeletionRecord record) {
   record.set_kind(pb::DELETION_GAP);
   const std::optional<pb::DeletionRecord> earlier = state.GetRecord<pb::DeletionRecord>(MakeGapKey(parent));
-  if (!earlier) return PutExpiringRecord(state, DeletionQueue::kGaps, MakeGapKey(parent), record.SerializeAsString());
+  if (!earlier)
+    return PutExpiringRecord(state, MakeQueueId(DeletionQueue::kGaps), MakeGapKey(parent), record.SerializeAsString());
   record.set_name_sequence(std::max(record.name_sequence(), earlier->name_sequence()));
   record.set_time(std::max(record.time(), earlier->time()));
   state.Put(MakeGapKey(parent), record.SerializeAsString());
-}
-
-// For a `key` that has left its queue. A gap that has grown since it was queued is queued again.
-void ExpireRecord(ShardState& state, DeletionQueue queue, std::string key) {
-  const auto gap = queue == DeletionQueue::kGaps ? state.GetRecord<pb::DeletionRecord>(key) : std::nullopt;
-  if (!gap || HasExpired(state, gap->purge_clock_ns())) return state.Delete(std::move(key));
-  PutExpiringRecord(state, queue, std::move(key), gap->SerializeAsString());
 }
 
 pb::DeletionKind GetKind(const pb::Step::ChangeLinks& step) {
@@ -88,15 +76,6 @@ pb::DeletedContent GetContent(const pb::Inode& inode) {
   if (!S_ISREG(attributes.mode()) || IsArchivedAndClean(inode)) return pb::CONTENT_CURRENT;
   if (inode.hsm().has_object()) return pb::CONTENT_OUTDATED;
   return attributes.size() == 0 ? pb::CONTENT_CURRENT : pb::CONTENT_MISSING;
-}
-
-// Whether the first `item` of a queue with `length` positions is to be removed.
-bool IsDue(const ShardState& state, std::string_view item, uint64_t length, uint64_t limit) {
-  return length > limit || HasExpired(state, ConsumeBigEndian<uint64_t>(item));
-}
-
-int GetQueueCount(const ShardState& state, const pb::TrimDeletionsCommand& command) {
-  return std::min(state.header().deletion_queues_size(), command.queue_limits_size());
 }
 
 }  // namespace
@@ -123,10 +102,10 @@ std::string RecordDeletion(ShardState& state, const pb::Step& change, pb::Inode&
   const pb::Step::ChangeLinks& step = change.change_links();
   if (step.old_name().empty() || state.entry_version() < pb::COMMAND_VERSION_DELETION_RECORDS) return {};
   const pb::Attributes& attributes = inode.attributes();
-  // The records of a directory's entries need that of the directory, and those of a file's links need the last one.
-  const bool is_skipped =
-      state.header().skips_deletion_records() && !S_ISDIR(attributes.mode()) && !inode.has_deleted_links();
-  if (attributes.link_count() != 0 && !S_ISDIR(attributes.mode()) && !is_skipped) inode.set_has_deleted_links(true);
+  const std::optional<std::string> queue_id = ChooseQueueId(state, change, inode);
+  const bool is_skipped = !queue_id;
+  const bool has_other_link = attributes.link_count() != 0 && !S_ISDIR(attributes.mode());
+  if (has_other_link && !is_skipped) inode.set_has_deleted_links(true);
 
   const uint64_t sequence = change.has_check_time() ? change.check_sequence() : GetUniqueEntryIndex(state);
   pb::DeletionRecord record;
@@ -141,11 +120,13 @@ std::string RecordDeletion(ShardState& state, const pb::Step& change, pb::Inode&
   // A gap stands for any names, and the logs of two partitions have no order.
   if (IsHiddenPartition(step.removed_parent()) && (is_skipped || record.name_sequence() != 0))
     record.set_name_sequence(is_skipped ? UINT64_MAX : record.name_sequence() | kPartitionSequenceBit);
-  if (is_skipped) {
+  if (!queue_id) {
     RecordGap(state, GetRemovedDirectory(step), std::move(record));
     return {};
   }
-  if (attributes.xattr_version() != 0) *record.mutable_xattrs() = ReadXattrs(state, attributes);
+  // An undelete of such a link takes the extended attributes from the file, or from the record of its last name.
+  if (attributes.xattr_version() != 0 && !(has_other_link && change.has_caller_uid()))
+    *record.mutable_xattrs() = ReadXattrs(state, attributes);
   record.set_kind(GetKind(step));
   // The record borrows the inode, because every unlink would otherwise allocate a copy.
   record.unsafe_arena_set_allocated_inode(&inode);
@@ -153,10 +134,9 @@ std::string RecordDeletion(ShardState& state, const pb::Step& change, pb::Inode&
   record.unsafe_arena_release_inode();
 
   std::string key = MakeDeletionKey(GetRemovedDirectory(step), step.old_name(), sequence);
-  const DeletionQueue queue = ChooseQueue(inode, state.entry_time());
-  PutExpiringRecord(state, queue, key, std::move(value));
+  PutExpiringRecord(state, *queue_id, key, std::move(value));
   if (attributes.link_count() == 0 && inode.has_deleted_links()) {
-    PutExpiringRecord(state, queue, MakeKey(Table::kLastLink, attributes.fid()), key);
+    PutExpiringRecord(state, *queue_id, MakeKey(Table::kLastLink, attributes.fid()), key);
   }
   return key;
 }
@@ -232,50 +212,6 @@ std::optional<DeletedFile> FindDeletedFile(const ShardState& state, std::string 
   }
   file.is_owner_only |= !HaveSameContentAndReaders(former, file.record.inode().attributes());
   return file;
-}
-
-bool HasDeletions(const ShardState& state) {
-  return std::ranges::any_of(state.header().deletion_queues(),
-                             [](const pb::DeletionQueue& queue) { return queue.begin() != queue.end(); });
-}
-
-// Uses no scan, which would make the store's write buffer order the whole table.
-bool CanTrimDeletions(const ShardState& state, const pb::TrimDeletionsCommand& command) {
-  for (int index = 0; index < GetQueueCount(state, command); ++index) {
-    const pb::DeletionQueue& queue = state.header().deletion_queues(index);
-    const std::optional<std::string> item = state.Get(MakeQueueKey(index, queue.begin()));
-    if (item && IsDue(state, *item, queue.end() - queue.begin(), command.queue_limits(index))) return true;
-  }
-  return false;
-}
-
-void TrimDeletions(ShardState& state, const pb::TrimDeletionsCommand& command) {
-  if (command.has_skips_deletion_records())
-    state.mutable_uncounted_header().set_skips_deletion_records(command.skips_deletion_records());
-  for (int index = 0; index < GetQueueCount(state, command); ++index) {
-    pb::DeletionQueue& queue = *state.mutable_uncounted_header().mutable_deletion_queues(index);
-    if (queue.begin() == queue.end()) continue;
-    std::vector<std::pair<std::string, std::string>> keys;  // Of each item, and of its record.
-    uint64_t new_begin = queue.end();
-    // One scan costs less than a read for each item.
-    state.Scan(MakeQueueKey(index, queue.begin()), MakeQueueKey(index, queue.end()),
-               [&](std::string_view key, std::string_view item) {
-                 std::string_view position_bytes = key.substr(key.size() - sizeof(uint64_t));
-                 const auto position = ConsumeBigEndian<uint64_t>(position_bytes);
-                 if (keys.size() == kMaxTrimCount ||
-                     !IsDue(state, item, queue.end() - position, command.queue_limits(index))) {
-                   new_begin = position;
-                   return false;
-                 }
-                 keys.emplace_back(key, item.substr(sizeof(uint64_t)));
-                 return true;
-               });
-    queue.set_begin(new_begin);
-    for (auto& [item_key, record_key] : keys) {
-      state.Delete(std::move(item_key));
-      ExpireRecord(state, static_cast<DeletionQueue>(index), std::move(record_key));
-    }
-  }
 }
 
 }  // namespace firn::meta

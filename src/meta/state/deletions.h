@@ -3,20 +3,11 @@
 #include <optional>
 #include <string>
 
-#include "meta/state/shard_state.h"
+#include "meta/state/deletion_queues.h"
 #include "proto/undelete.pb.h"
 
 // The records that removed names leave for `firn undelete`. See journal/undelete.md.
 namespace firn::meta {
-
-// Each queue is in log order and has its own limit, so that a flood of one kind of record cannot evict another kind.
-enum class DeletionQueue : uint8_t {
-  kArchivedFiles,
-  kStructure,  // Directories, symbolic links, and hard links other than the last.
-  kOtherFiles,
-  kRecentEmptyFiles,  // Lock files and markers, which programs create and remove at the highest rates.
-  kGaps,
-};
 
 // A directory's records sort by name, and then from the newest to the oldest.
 std::string MakeDeletionKey(Fid parent, std::string_view name, uint64_t sequence);
@@ -51,11 +42,6 @@ void RecordPermissionChange(const ShardState& state, const pb::Attributes& previ
 // The content of the unlinked file `orphan` has changed. The write may have been buffered since before the unlink.
 void RecordOrphanChange(ShardState& state, const pb::Inode& orphan);
 
-// Whether an undelete is refused, and a purge allowed, for a record of this purge clock.
-inline bool HasExpired(const ShardState& state, uint64_t purge_clock_ns) {
-  return purge_clock_ns < state.header().expiry_clock_ns();
-}
-
 // The present state of the file to which a deleted name referred.
 struct DeletedFile {
   // Whether an undelete gives the file's archive object to the new inode.
@@ -70,9 +56,5 @@ struct DeletedFile {
 
 // `record` is stored under `key`. Returns no value if a record that the file needs has expired.
 std::optional<DeletedFile> FindDeletedFile(const ShardState& state, std::string key, pb::DeletionRecord record);
-
-bool HasDeletions(const ShardState& state);
-bool CanTrimDeletions(const ShardState& state, const pb::TrimDeletionsCommand& command);
-void TrimDeletions(ShardState& state, const pb::TrimDeletionsCommand& command);
 
 }  // namespace firn::meta

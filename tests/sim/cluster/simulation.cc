@@ -300,7 +300,7 @@ class Simulation {
                                   kIntent,          kDecision,       kAction,        kTemporaryFile, kPurge,
                                   kPurgeByObject,   kLock,           kPolicy,        kDeletion,      kDeletionQueue,
                                   kLastLink,        kDetachedObject, kLayoutCleanup, kReclamation,   kOverflowParent,
-                                  kDirectoryLayout, kGroupChunk,     kDigest});
+                                  kDirectoryLayout, kGroupChunk,     kDigest,        kUserQueue});
         },
         kBackgroundWorkTimeout);
     WaitUntil([this] { return DescribeLeftovers(); }, kBackgroundWorkTimeout);
