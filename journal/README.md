@@ -77,6 +77,8 @@ the code of its date, and the [manual](../docs/README.md) describes the present.
 - [Tree queries](tree-queries.md): the mount keeps the queue of directories, and the shards read them in batches.
 - [The change log](change-log.md): each shard numbers its records, and readers merge them by time.
 - [Classes](classes.md): a walk on the servers, and why expiry trusts neither the atime nor the wall clock.
+- [Evidence for expiry](expiry-evidence.md): a clock that stops in any shard's outage, and protections that outlast releases, undeletes and restores.
+- [Users' deletion queues](deletion-queues.md): one user's removals evict no other user's undelete records.
 - [The control channel](control-channel.md): `firn` runs jobs in the mount through an ioctl on an open directory.
 - [`fsck`](fsck.md): it compares sums of hashes, so it runs online in little memory.
 

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "admin/map_survey.h"
 #include "admin/status.h"
 #include "cluster/map_client.h"
 #include "cluster/map_methods.h"
@@ -11,8 +12,6 @@
 namespace firn {
 namespace {
 
-// Group 0 may have a leader, whose next versions must not equal this one.
-constexpr uint64_t kSkippedVersionCount = 1000;
 constexpr Duration kReportInterval = 100ms;
 
 void RestartGroup(pb::GroupPlacement& group) {

@@ -13,12 +13,27 @@ constexpr Duration kSurveyTimeout = 30s;
 constexpr Duration kAnswerTimeout = 2s;
 constexpr Duration kRetryDelay = 100ms;
 
-std::map<NodeId, std::string> ListStorageNodeNames(const pb::ClusterMap& map, const ClusterConfig& config) {
+// Nodes and shards never leave a map, and a removal is final.
+bool MayFollow(const pb::ClusterMap& map, const pb::ClusterMap& earlier_map) {
+  return map.version() >= earlier_map.version() && map.groups_size() >= earlier_map.groups_size() &&
+         std::ranges::all_of(earlier_map.nodes(), [&](const pb::MapNode& earlier) {
+           const pb::MapNode* node = FindNode(map, earlier.id());
+           return node != nullptr && (earlier.state() != pb::NODE_REMOVED || node->state() == pb::NODE_REMOVED);
+         });
+}
+
+std::map<NodeId, std::string> ListStorageNodeNames(const pb::ClusterMap& map, const ClusterConfig& config,
+                                                   const pb::ClusterMap& backup_map) {
   std::map<NodeId, std::string> names;
   for (const NodeId node : GetStorageNodes(map)) names[node] = FindNode(map, node)->name();
   for (const NodeConfig& node : config.nodes) {
     if ((node.role == kDataRole || node.role == kArchiveRole) && FindNode(map, node.id) == nullptr)
       names[node.id] = node.name;
+  }
+  if (!MayFollow(map, backup_map)) {
+    std::erase_if(names, [&](const auto& entry) {
+      return FindNode(backup_map, entry.first) != nullptr && !HoldsData(backup_map, entry.first);
+    });
   }
   return names;
 }
@@ -35,16 +50,17 @@ Task<Status> FetchNodeMap(Network& network, NodeId node, std::string name, uint6
   co_return Status();
 }
 
-Task<Status> SurveyStorageNodes(Network& network, const ClusterConfig& config, uint64_t min_version) {
+Task<Status> SurveyStorageNodes(Network& network, const ClusterConfig& config, uint64_t min_version,
+                                const pb::ClusterMap& backup_map = pb::ClusterMap::default_instance()) {
   MapClient maps(network, config);
   for (const TimePoint deadline = GetNow() + kSurveyTimeout;;) {
     co_await maps.FetchLatestMap();
-    const auto names = ListStorageNodeNames(maps.GetMap(), config);
+    const auto names = ListStorageNodeNames(maps.GetMap(), config, backup_map);
     std::vector<Task<Status>> calls;
     calls.reserve(names.size());
     for (const auto& [node, name] : names) calls.push_back(FetchNodeMap(network, node, name, min_version));
     const std::vector<Status> statuses = co_await WhenAll(std::move(calls));
-    if (names != ListStorageNodeNames(maps.GetMap(), config)) continue;
+    if (names != ListStorageNodeNames(maps.GetMap(), config, backup_map)) continue;
     const auto failure = std::ranges::find_if_not(statuses, &Status::ok);
     if (failure == statuses.end()) co_return Status();
     if (GetNow() >= deadline) co_return *failure;
@@ -52,10 +68,42 @@ Task<Status> SurveyStorageNodes(Network& network, const ClusterConfig& config, u
   }
 }
 
+void SupersedeMap(Network& network, pb::ClusterMap map) {
+  map.set_version(network.GetClusterMap()->version() + kSkippedVersionCount);
+  map.set_archive_placement_version(map.version());
+  AdoptMap(network, std::make_shared<pb::ClusterMap>(std::move(map)));
+}
+
+Task<Status> RestoreMap(Network& network, const ClusterConfig& config, const pb::ClusterMap& backup_map) {
+  const auto restored = std::make_shared<pb::ClusterMap>(backup_map);
+  restored->set_feature_level(network.GetClusterMap()->feature_level());
+  restored->set_required_feature_level(network.GetClusterMap()->required_feature_level());
+  // A node that only this map names may still have a later one.
+  AdoptMap(network, restored);
+  FIRN_CO_RETURN_IF_ERROR(co_await SurveyStorageNodes(network, config, 0, backup_map));
+  if (network.GetClusterMap() == restored || !MayFollow(*network.GetClusterMap(), backup_map))
+    SupersedeMap(network, *restored);
+  co_return Status();
+}
+
+// A recovery would call the files on such an archive node lost.
+void AddConfiguredNodes(Network& network, const ClusterConfig& config) {
+  pb::ClusterMap map = *network.GetClusterMap();
+  for (const NodeConfig& node : config.nodes) {
+    if (FindNode(map, node.id) != nullptr || FindNodeByName(map, node.name) != nullptr) continue;
+    *map.add_nodes() = ToMapNode(node);
+    if (node.role == kArchiveRole) map.add_archive_nodes(node.id);
+  }
+  if (map.nodes_size() != network.GetClusterMap()->nodes_size()) SupersedeMap(network, std::move(map));
+}
+
 }  // namespace
 
-Task<Status> FindNewestMap(Network& network, const ClusterConfig& config) {
-  FIRN_CO_RETURN_IF_ERROR(co_await SurveyStorageNodes(network, config, 0));
+Task<Status> FindNewestMap(Network& network, const ClusterConfig& config, const pb::ClusterMap& backup_map) {
+  FIRN_CO_RETURN_IF_ERROR(co_await SurveyStorageNodes(network, config, 0, backup_map));
+  if (!MayFollow(*network.GetClusterMap(), backup_map))
+    FIRN_CO_RETURN_IF_ERROR(co_await RestoreMap(network, config, backup_map));
+  AddConfiguredNodes(network, config);
   const SharedMap map = network.GetClusterMap();
   std::vector<Task<Result<pb::Empty>>> calls;
   for (const NodeId node : GetNodesWithRole(*map, kMetaRole))

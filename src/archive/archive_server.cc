@@ -77,6 +77,7 @@ class ArchiveServer final : public Service {
     server_.Register(methods::kGetSiteObjectSizes,
                      [spool](const CallContext&, auto& request) { return GetSiteObjectSizes(spool, request); });
     server_.Register(methods::kListCopies, [this](const CallContext&, auto& request) { return ListCopies(request); });
+    StartRecordingUndeletes(store_->GetCatalog().GetStore());
     server_.Register(methods::kStoreUndeleteMarks, [this](const CallContext&, auto& request) {
       return StoreUndeleteMarks(store_->GetCatalog().GetStore(), request);
     });

@@ -9,7 +9,19 @@ constexpr char kMarkPrefix = 'U';
 constexpr size_t kMarksPerPage = 256;
 constexpr Duration kListTimeout = 5s;
 
+// No inode has this FID, and no listing returns it.
+std::string MakeStartTimeKey() { return MakeRecordKey(kMarkPrefix, Fid{0}); }
+
 }  // namespace
+
+void StartRecordingUndeletes(KeyValueStore& store) {
+  if (store.Get(MakeStartTimeKey())) return;
+  pb::UndeleteMarks start;
+  start.set_recording_start_time(GetWallTime());
+  WriteBatch batch;
+  batch.Put(MakeStartTimeKey(), start.SerializeAsString());
+  store.Write(batch);
+}
 
 Task<Result<pb::Empty>> StoreUndeleteMarks(KeyValueStore& store, const pb::UndeleteMarks& request) {
   WriteBatch batch;
@@ -25,7 +37,7 @@ Task<Result<pb::Empty>> StoreUndeleteMarks(KeyValueStore& store, const pb::Undel
 
 Task<Result<pb::UndeleteMarks>> ListUndeleteMarks(const KeyValueStore& store,
                                                   const pb::ListUndeleteMarksRequest& request) {
-  pb::UndeleteMarks page;
+  pb::UndeleteMarks page = FindRecord<pb::UndeleteMarks>(store, MakeStartTimeKey()).value_or(pb::UndeleteMarks());
   ScanAfter(store, MakeRecordKey(kMarkPrefix, request.after_fid()), kMarksPerPage,
             [&](std::string_view /*key*/, std::string_view value) {
               auto mark = ParseStored<pb::UndeleteMark>(value);

@@ -16,7 +16,8 @@ inline constexpr Method<pb::ListUndeleteMarksRequest, pb::UndeleteMarks> kListUn
 
 }  // namespace methods
 
-// `store` is the catalog's.
+// `store` is the catalog's. The first call records from when on it has all marks that the node has received.
+void StartRecordingUndeletes(KeyValueStore& store);
 Task<Result<pb::Empty>> StoreUndeleteMarks(KeyValueStore& store, const pb::UndeleteMarks& request);
 Task<Result<pb::UndeleteMarks>> ListUndeleteMarks(const KeyValueStore& store,
                                                   const pb::ListUndeleteMarksRequest& request);

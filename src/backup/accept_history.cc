@@ -8,8 +8,8 @@ Task<Result<std::vector<ShardId>>> AcceptHistory(Network& network, const Cluster
                                                  bool allows_empty_shards, Report& report) {
   Context context(network, config, [](std::string_view, uint64_t, uint64_t) {});
   RecoveryRun run(context, report);
-  const Result<RecoveryRun::Statuses> statuses =
-      co_await run.FetchStatuses({.allows_empty_shards = allows_empty_shards, .uses_former_replicas = true});
+  const Result<RecoveryRun::Statuses> statuses = co_await run.FetchStatuses(
+      {.allows_empty_shards = allows_empty_shards, .uses_former_replicas = true}, pb::ClusterMap::default_instance());
   FIRN_CO_RETURN_IF_ERROR(statuses);
   std::vector<ShardId> halted_shards;
   for (const auto& [shard, status] : *statuses) {

@@ -137,7 +137,7 @@ class Adopter {
 
   // The object with the lowest id in any of the catalogs, with its own and intact copies first. It has no id at the
   // end.
-  static Task<Result<pb::ArchiveObject>> MergeNextObject(std::vector<CatalogCursor>& cursors) {
+  Task<Result<pb::ArchiveObject>> MergeNextObject(std::vector<CatalogCursor>& cursors) const {
     std::vector<std::pair<const pb::ListCopiesResponse::Copy*, CatalogCursor*>> heads;
     for (CatalogCursor& cursor : cursors) {
       const Result<const pb::ListCopiesResponse::Copy*> copy = co_await cursor.Peek();
@@ -150,6 +150,9 @@ class Adopter {
                         head.first->is_bad(), location.node());
     });
     pb::ArchiveObject object;
+    const auto is_in_first_domain = [&](const pb::ArchiveLocation& location) {
+      return CountDomainConflicts(*map_, location.node(), {object.locations(0).node()}) != 0;
+    };
     for (const auto& [copy, cursor] : heads) {
       if (!object.has_id()) {
         *object.mutable_id() = copy->id();
@@ -158,7 +161,12 @@ class Adopter {
       }
       if (ObjectId::FromProto(copy->id()) != ObjectId::FromProto(object.id())) break;
       if (copy->checksum() == kUnknownChecksum) object.set_is_checksum_computed(true);
-      if (std::cmp_less(object.locations_size(), kArchiveCopyCount)) *object.add_locations() = copy->location();
+      if (std::cmp_less(object.locations_size(), kArchiveCopyCount)) {
+        *object.add_locations() = copy->location();
+      } else if (is_in_first_domain(object.locations(1)) && !is_in_first_domain(copy->location()) && !copy->is_bad() &&
+                 !IsImportedVolume(copy->location().volume())) {
+        *object.mutable_locations(1) = copy->location();
+      }
       cursor->Advance();
     }
     co_return object;
@@ -259,13 +267,13 @@ class Adopter {
 
   // An archive node rebuilds a copy that an inode names and that it lacks, whatever the volume and the offset are.
   void AddMissingLocation(pb::ArchiveObject& object) const {
-    for (const NodeId node : map_->archive_nodes()) {
-      if (std::cmp_greater_equal(object.locations_size(), kArchiveCopyCount) || object.locations(0).node() == node)
-        continue;
-      pb::ArchiveLocation location = object.locations(0);
-      location.set_node(node);
-      *object.add_locations() = location;
-    }
+    const NodeId holder = object.locations(0).node();
+    std::vector<NodeId> nodes(map_->archive_nodes().begin(), map_->archive_nodes().end());
+    std::erase(nodes, holder);
+    if (std::cmp_greater_equal(object.locations_size(), kArchiveCopyCount) || nodes.empty()) return;
+    pb::ArchiveLocation location = object.locations(0);
+    location.set_node(ChooseAcrossDomains(*map_, std::move(nodes), kArchiveCopyCount, {holder}).back());
+    *object.add_locations() = location;
   }
 
   RecoveryRun& run_;

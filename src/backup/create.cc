@@ -109,6 +109,7 @@ class BackupWriter {
     FIRN_CO_RETURN_IF_ERROR(co_await context_.RunForEachShard([this](ShardId shard) { return TakeSnapshot(shard); }));
     FIRN_CO_RETURN_IF_ERROR(co_await context_.FetchLatestMap());
     if (context_.GetShardCount() != shard_count) co_return Status(pb::STALE, "a shard has been added");
+    manifest_.set_cluster_map(context_.GetMap()->SerializeAsString());
 
     context_.BeginStep("copying the inodes and names", 2 * (summary_.file_count + summary_.directory_count));
     co_return co_await context_.RunForEachShard([this](ShardId shard) { return CopySnapshot(shard); });

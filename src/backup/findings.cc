@@ -40,13 +40,13 @@ class FindingResolver {
   explicit FindingResolver(RecoveryRun& run) : run_(run) {}
 
   // Names are removed first, so that an adopted file can take the name of the file that it has replaced.
-  Task<Status> Run() {
+  Task<Status> Run(bool reports_deleted_files) {
     context_.BeginStep("finding the names of changed files", 0);
     for (const ShardId shard : run_.ListUnfinishedShards()) {
       FIRN_CO_RETURN_IF_ERROR(
           co_await VisitFindings(context_, shard, std::bind_front(&FindingResolver::QueueSearch, this)));
     }
-    if (!searched_files_.empty() || (has_findings_ && !has_directories_))
+    if (!searched_files_.empty() || ((has_findings_ || reports_deleted_files) && !has_directories_))
       FIRN_CO_RETURN_IF_ERROR(co_await SearchNames());
     context_.BeginStep("naming the adopted files", 0);
     for (const auto& [shard, state] : run_.GetStates()) {
@@ -56,6 +56,7 @@ class FindingResolver {
     for (const ShardId shard : run_.ListUnfinishedShards()) {
       FIRN_CO_RETURN_IF_ERROR(
           co_await VisitFindings(context_, shard, std::bind_front(&FindingResolver::ResolveBatch, this, shard)));
+      if (reports_deleted_files) FIRN_CO_RETURN_IF_ERROR(co_await ReportDeletedFiles(shard));
     }
     co_return Status();
   }
@@ -195,12 +196,29 @@ class FindingResolver {
     }
     for (const Finding& finding : page.findings()) {
       Finding& resolved = *own.add_resolved_findings() = finding;
-      resolved.set_path(GetPath(finding));
+      resolved.set_path(GetPath(finding.parent(), finding.name()));
+      if (finding.archived_parent() != 0)
+        resolved.set_archived_path(GetPath(finding.archived_parent(), finding.archived_name()));
       resolved.set_lost_found_path(lost_found_paths[finding.fid()]);
       resolved.set_has_name_conflict(GetCandidateCount(finding) > 1 && !finding.name().empty());
     }
     FIRN_CO_RETURN_IF_ERROR(co_await run_.Reconcile(shard, std::move(own)));
     context_.AddProgress(page.findings_size());
+    co_return Status();
+  }
+
+  Task<Status> ReportDeletedFiles(ShardId shard) {
+    pb::VerifyFilesRequest request;
+    request.set_deletions_after_key("");
+    do {
+      Result<pb::VerifyFilesResponse> page = co_await context_.CallShard(shard, methods::kVerifyFiles, request);
+      FIRN_CO_RETURN_IF_ERROR(page);
+      for (Finding& finding : *page->mutable_deleted_files()) {
+        finding.set_path(GetPath(finding.parent(), finding.name()));
+        run_.GetReport().AddFile(finding);
+      }
+      request.set_deletions_after_key(page->last_deletion_key());
+    } while (!request.deletions_after_key().empty());
     co_return Status();
   }
 
@@ -217,10 +235,10 @@ class FindingResolver {
     co_return Status();
   }
 
-  std::string GetPath(const Finding& finding) const {
-    std::string path = "/" + finding.name();
+  std::string GetPath(Fid parent, const std::string& name) const {
+    std::string path = "/" + name;
     size_t depth = 0;
-    for (Fid fid = finding.parent(); fid != kRootFid;) {
+    for (Fid fid = parent; fid != kRootFid;) {
       const auto directory = directories_.find(fid);
       if (directory == directories_.end() || ++depth > directories_.size()) return {};
       path.insert(0, "/" + directory->second.second);
@@ -242,9 +260,9 @@ class FindingResolver {
 
 }  // namespace
 
-Task<Status> ResolveFindings(RecoveryRun& run) {
+Task<Status> ResolveFindings(RecoveryRun& run, bool reports_deleted_files) {
   FindingResolver resolver(run);
-  co_return co_await resolver.Run();
+  co_return co_await resolver.Run(reports_deleted_files);
 }
 
 Task<Status> ReportFindings(RecoveryRun& run) {

@@ -3,6 +3,7 @@
 #include "archive/archive_methods.h"
 #include "archive/undelete_marks.h"
 #include "meta/recovery/methods.h"
+#include "meta/state/versions.h"
 
 namespace firn::backup {
 namespace {
@@ -35,14 +36,18 @@ Task<Result<bool>> RepeatUndeletes(RecoveryRun& run, ShardId shard) {
   for (const NodeId node :
        state.is_rollback() ? std::vector<NodeId>() : GetArchiveSources(*run.GetContext().GetMap())) {
     pb::ListUndeleteMarksRequest request;
-    for (request.set_after_fid(MakeFid(shard, state.backup_fid_sequence()));; has_marks = true) {
+    request.set_after_fid(state.undecided_fids().empty() ? MakeFid(shard, state.backup_fid_sequence())
+                                                         : state.undecided_fids(0) - 1);
+    for (;; has_marks = true) {
       Result<pb::UndeleteMarks> page =
           co_await run.GetContext().CallStorageNode(node, methods::kListUndeleteMarks, request);
       FIRN_CO_RETURN_IF_ERROR(page);
       if (page->marks().empty()) break;
       request.set_after_fid(page->marks().rbegin()->fid());
       pb::RecoveryCommand::Reconcile command;
-      command.mutable_undeletes()->Swap(page->mutable_marks());
+      for (pb::UndeleteMark& mark : *page->mutable_marks()) {
+        if (meta::IsNewerThanBackup(state, mark.fid())) *command.add_undeletes() = std::move(mark);
+      }
       FIRN_CO_RETURN_IF_ERROR(co_await run.Reconcile(shard, std::move(command)));
     }
   }
@@ -95,6 +100,17 @@ Task<Status> VerifyObjects(RecoveryRun& run, ShardId shard) {
 Task<Status> VerifyFiles(RecoveryRun& run, uint64_t inode_count) {
   run.GetContext().BeginStep("verifying the files' content", inode_count);
   return Context::RunForShards(run.ListUnfinishedShards(), [&run](ShardId shard) { return VerifyShard(run, shard); });
+}
+
+Task<Result<bool>> MayLackUndeleteMarks(Context& context, WallTime backup_time) {
+  pb::ListUndeleteMarksRequest request;
+  request.set_after_fid(MakeFid(context.GetShardCount() + 1, 0));
+  for (const NodeId node : GetArchiveSources(*context.GetMap())) {
+    const Result<pb::UndeleteMarks> page = co_await context.CallStorageNode(node, methods::kListUndeleteMarks, request);
+    FIRN_CO_RETURN_IF_ERROR(page);
+    if (page->recording_start_time() == 0 || page->recording_start_time() > backup_time) co_return true;
+  }
+  co_return false;
 }
 
 CatalogCursor::CatalogCursor(Context& context, NodeId node, ShardId shard, bool lists_tombstones)

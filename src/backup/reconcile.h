@@ -17,6 +17,10 @@ Task<Status> AdoptDeferredCopies(RecoveryRun& run, AdoptionBatches adoptions);
 // restore also repeats the undeletes that are newer than the backup.
 Task<Status> VerifyFiles(RecoveryRun& run, uint64_t inode_count);
 
+// Whether the mark of an undelete after `backup_time` may be lost, because an archive node has had an empty catalog or
+// an earlier program since.
+Task<Result<bool>> MayLackUndeleteMarks(Context& context, WallTime backup_time);
+
 // The parts of VerifyFiles that concern the archive objects of existing files, and the data nodes.
 Task<Status> VerifyObjects(RecoveryRun& run, ShardId shard);
 Task<Status> VerifyChunks(RecoveryRun& run, ShardId shard);
@@ -34,8 +38,8 @@ Task<Result<std::vector<pb::RecoveryName>>> AddNames(RecoveryRun& run, std::vect
 Task<Status> RepairNames(RecoveryRun& run);
 
 // Stores the paths of all findings. A restore also removes the names of the files whose content is gone, and names the
-// adopted ones.
-Task<Status> ResolveFindings(RecoveryRun& run);
+// adopted ones. `reports_deleted_files` also reports each file that stays deleted and has a copy.
+Task<Status> ResolveFindings(RecoveryRun& run, bool reports_deleted_files = false);
 
 // Reports the resolved findings, also those of finished shards.
 Task<Status> ReportFindings(RecoveryRun& run);

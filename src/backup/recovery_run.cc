@@ -14,8 +14,9 @@ std::vector<ShardId> RecoveryRun::ListUnfinishedShards() const {
   return shards;
 }
 
-Task<Result<RecoveryRun::Statuses>> RecoveryRun::FetchStatuses(OutdatedGroupPolicy policy) {
-  FIRN_CO_RETURN_IF_ERROR(co_await FindNewestMap(context_.GetNetwork(), context_.GetConfig()));
+Task<Result<RecoveryRun::Statuses>> RecoveryRun::FetchStatuses(OutdatedGroupPolicy policy,
+                                                               const pb::ClusterMap& backup_map) {
+  FIRN_CO_RETURN_IF_ERROR(co_await FindNewestMap(context_.GetNetwork(), context_.GetConfig(), backup_map));
   FIRN_CO_RETURN_IF_ERROR(co_await RestartOutdatedGroups(context_.GetNetwork(), context_.GetConfig(), policy));
   FIRN_CO_RETURN_IF_ERROR(co_await context_.FetchLatestMap());
   map_version_ = context_.GetMap()->version();

@@ -4,6 +4,7 @@
 
 #include <fmt/format.h>
 
+#include "archive/archive_methods.h"
 #include "backup/create.h"
 #include "backup/reconcile.h"
 #include "common/coding.h"
@@ -50,7 +51,10 @@ class Restorer {
       FIRN_CO_RETURN_IF_ERROR(deferred_adoptions);
       FIRN_CO_RETURN_IF_ERROR(co_await VerifyFiles(run_, inode_count_));
       FIRN_CO_RETURN_IF_ERROR(co_await AdoptDeferredCopies(run_, *std::move(deferred_adoptions)));
-      FIRN_CO_RETURN_IF_ERROR(co_await ResolveFindings(run_));
+      const Result<bool> may_lack_marks = co_await MayLackUndeleteMarks(context_, manifest_.time());
+      FIRN_CO_RETURN_IF_ERROR(may_lack_marks);
+      FIRN_CO_RETURN_IF_ERROR(
+          co_await ResolveFindings(run_, /*reports_deleted_files=*/number_ != 0 && *may_lack_marks));
     }
     co_return co_await run_.Finish();
   }
@@ -133,14 +137,35 @@ class Restorer {
     return {};
   }
 
+  // If all nodes have lost the map, only the copies tell of a shard that was added after the backup.
+  Task<Status> CheckNoShardIsMissing() {
+    pb::ListCopiesRequest request;
+    request.mutable_after()->set_fid(MakeFid(context_.GetShardCount() + 1, 0));
+    for (const NodeId node : GetArchiveSources(*context_.GetMap())) {
+      const Result<pb::ListCopiesResponse> page =
+          co_await context_.CallStorageNode(node, methods::kListCopies, request);
+      FIRN_CO_RETURN_IF_ERROR(page);
+      if (page->copies().empty()) continue;
+      co_return Status(
+          pb::NOT_PERMITTED,
+          fmt::format("{} has copies of shard {}, and the cluster has {} shards; run `firn shard add` first",
+                      FindNode(*context_.GetMap(), node)->name(), GetShard(page->copies().rbegin()->id().fid()),
+                      context_.GetShardCount()));
+    }
+    co_return Status();
+  }
+
   Task<Status> CheckShards() {
-    const Result<RecoveryRun::Statuses> statuses = co_await run_.FetchStatuses({.allows_empty_shards = true});
+    const auto backup_map = ParseStored<pb::ClusterMap>(manifest_.cluster_map());
+    const Result<RecoveryRun::Statuses> statuses =
+        co_await run_.FetchStatuses({.allows_empty_shards = true}, backup_map);
     FIRN_CO_RETURN_IF_ERROR(statuses);
     if (std::cmp_greater(manifest_.shards_size(), context_.GetShardCount())) {
       co_return Status(pb::NOT_PERMITTED,
                        fmt::format("the backup has {} shards and the cluster {}; run `firn shard add` first",
                                    manifest_.shards_size(), context_.GetShardCount()));
     }
+    FIRN_CO_RETURN_IF_ERROR(co_await CheckNoShardIsMissing());
     FIRN_CO_RETURN_IF_ERROR(CheckFeatureLevel());
     is_finishing_ = IsFinishing(*statuses);
     for (const auto& [shard, status] : *statuses) {

@@ -61,7 +61,7 @@ class PrintedReport final : public backup::Report {
   PrintedReport(bool prints_json, Duration purge_delay, ProgressPrinter& progress)
       : prints_json_(prints_json), purge_delay_(purge_delay), progress_(progress) {
     for (const char* kind :
-         {"adopted", "updated", "older_version", "lost", "damaged", "unreadable", "not_imported", "deleted"})
+         {"adopted", "updated", "older_version", "lost", "damaged", "unreadable", "not_imported", "deleted", "moved"})
       totals_[kind] = 0;
   }
 
@@ -81,6 +81,8 @@ class PrintedReport final : public backup::Report {
                  {"size", finding.size()},
                  {finding.path().empty() ? "name" : "path", FormatLocation(finding)}};
     if (!finding.lost_found_path().empty()) line["lost_found_path"] = EscapeName(finding.lost_found_path());
+    if (finding.archived_parent() != 0)
+      line[finding.archived_path().empty() ? "archived_name" : "archived_path"] = FormatArchivedLocation(finding);
     if (finding.has_name_conflict()) line["has_name_conflict"] = true;
     if (finding.is_given_to_root()) line["is_given_to_root"] = true;
     PrintRecord(line, FormatFinding(finding));
@@ -120,7 +122,12 @@ class PrintedReport final : public backup::Report {
       text += "\n" + warning;
     }
     PrintRecord(line, text);
-    return FlushReport();
+    const Status status = FlushReport();
+    uint64_t loss_count = 0;
+    for (const char* kind : {"older_version", "lost", "damaged", "unreadable"})
+      loss_count += totals_[kind].get<uint64_t>();
+    if (loss_count != 0) PrintError(fmt::format("files that have lost content: {}; the report names each", loss_count));
+    return status;
   }
 
  private:

@@ -232,7 +232,7 @@ Example:
   CLI::App& set = add_command(
       "set", "Define a class, or replace its whole policy", SetClass,
       R"(Without an option, that action follows the cluster's policy, which deletes nothing. Expiry spares files
-that are open, pinned, staged or linked outside the tree. Its period restarts when the option changes.
+that are open, pinned, staged or linked outside the tree. Its period restarts when the policy changes.
 
 Example:
   firn class set cmip --archive-after 1h --release-after 30d /mnt/firn)");

@@ -22,11 +22,18 @@ inline std::string FormatLocation(const pb::RecoveryFinding& finding) {
   return EscapeName(finding.path().empty() ? finding.name() : finding.path());
 }
 
+// The same for the name in the header of the copy, if the restore has undone that name.
+inline std::string FormatArchivedLocation(const pb::RecoveryFinding& finding) {
+  return EscapeName(finding.archived_path().empty() ? finding.archived_name() : finding.archived_path());
+}
+
 inline std::string FormatFinding(const pb::RecoveryFinding& finding) {
-  return fmt::format("{:<13} {}{}{}{}", GetKindName(finding), FormatLocation(finding),
-                     finding.lost_found_path().empty() ? "" : " -> " + EscapeName(finding.lost_found_path()),
-                     finding.has_name_conflict() ? " (several files have had this name)" : "",
-                     finding.is_given_to_root() ? fmt::format(" (owner changed from {} to 0)", finding.uid()) : "");
+  return fmt::format(
+      "{:<13} {}{}{}{}{}", GetKindName(finding), FormatLocation(finding),
+      finding.archived_parent() == 0 ? "" : fmt::format(" (archived as {})", FormatArchivedLocation(finding)),
+      finding.lost_found_path().empty() ? "" : " -> " + EscapeName(finding.lost_found_path()),
+      finding.has_name_conflict() ? " (several files have had this name)" : "",
+      finding.is_given_to_root() ? fmt::format(" (owner changed from {} to 0)", finding.uid()) : "");
 }
 
 inline std::string FormatUnreadableObject(const pb::ArchiveObject& object) {

@@ -86,7 +86,7 @@ ExitStatus RunUndelete(const UndeleteArguments& arguments) {
   if (arguments.accepts_outdated) print = PrintOutdatedWarning;
   if (arguments.is_listing) print = arguments.is_json ? PrintAsJson : PrintAsText;
   FileCommand command(options, *std::move(paths), print);
-  const ExitStatus exit_status = command.Run();
+  ExitStatus exit_status = command.Run();
   if (const uint64_t omitted_count = command.GetProgress().omitted_count(); omitted_count != 0) {
     PrintError(
         fmt::format("entries left out, because they were deleted over {} before their tree: {}; a longer "
@@ -96,8 +96,9 @@ ExitStatus RunUndelete(const UndeleteArguments& arguments) {
   if (const uint64_t unrecorded_count = command.GetProgress().unrecorded_count(); unrecorded_count != 0) {
     PrintError(
         fmt::format("files brought back, but not yet recorded by an archive node: {}; until one answers, the "
-                    "restore of an earlier backup would delete them again",
+                    "restore of an earlier backup would delete them again. Run the command again",
                     unrecorded_count));
+    if (exit_status == ExitStatus::kSuccess) exit_status = ExitStatus::kRetryLater;
   }
   if (!arguments.is_listing) command.PrintSummary("undeleted");
   return exit_status;

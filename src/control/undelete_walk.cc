@@ -254,7 +254,9 @@ Task<bool> UndeleteWalk::IsUndeleted(const UndeleteDestination& directory, const
   if (newest == nullptr || IsRecoverable(*newest) || directory.fid == 0) co_return false;
   const Result<InodeInfo> inode =
       co_await context_.client.LookupForTraversal(context_.caller, directory.fid, newest->name.id().name());
-  co_return inode.ok() && inode->attributes.fid() == newest->name.successor();
+  if (!inode.ok() || inode->attributes.fid() != newest->name.successor()) co_return false;
+  writer_.RequireMark(*newest);
+  co_return true;
 }
 
 Task<> UndeleteWalk::VisitTree(SharedDestination parent, Child child, TargetPath path, int depth) {
@@ -360,6 +362,7 @@ const DeletedEntry* UndeleteWalk::ChooseGeneration(const Entries& entries, std::
     progress.set_omitted_count(progress.omitted_count() + (IsRecoverable(*newest) ? 1 : 0));
     return nullptr;
   }
+  if (!IsRecoverable(*newest) && !GetOptions().is_listing()) writer_.RequireMark(*newest);
   if (!newest->IsDirectory()) return IsRecoverable(*newest) ? newest : nullptr;
   for (const DeletedEntry& entry : entries) {
     const auto is_sibling = [&](const DeletedEntry& other) {

@@ -141,10 +141,18 @@ Task<> UndeleteWriter::UndeleteFiles(UndeleteDestination& destination, std::vect
       // An earlier undelete has made the link, which leaves the record unchanged.
       const auto existing =
           co_await context_.client.LookupForTraversal(context_.caller, destination.fid, file.entry.name.id().name());
-      if (existing.ok() && existing->attributes.fid() == file.entry.name.attributes().fid()) continue;
+      if (existing.ok() && existing->attributes.fid() == file.entry.name.attributes().fid()) {
+        RequireMark(file.entry);
+        continue;
+      }
     }
     ReportOutcome(file, status);
   }
+}
+
+void UndeleteWriter::RequireMark(const DeletedEntry& entry) {
+  if (S_ISREG(entry.name.attributes().mode()) && entry.name.attributes().is_archived())
+    ++unflushed_counts_[GetShard(entry.name.id().fid())];
 }
 
 Task<> UndeleteWriter::FlushMarks() {
@@ -211,8 +219,7 @@ void UndeleteWriter::ReportOutcome(const File& file, const Status& status) {
   }
   if (!status.ok()) return context_.output.AddError(file.path, status.code(), status.message());
   context_.output.AddDoneCount(1);
-  if (S_ISREG(file.entry.name.attributes().mode()) && file.entry.name.attributes().is_archived())
-    ++unflushed_counts_[GetShard(file.entry.name.id().fid())];
+  RequireMark(file.entry);
   if (file.entry.name.content() != pb::CONTENT_OUTDATED) return;
   pb::FileEvent event;
   *event.mutable_deleted() = file.entry.name;

@@ -32,6 +32,8 @@ class UndeleteWriter {
 
   Task<> UndeleteFiles(UndeleteDestination& destination, std::vector<File> files);
 
+  // For an entry that is undeleted. An earlier run may have ended before an archive node recorded that.
+  void RequireMark(const DeletedEntry& entry);
   // Waits until an archive node has recorded the undeletes so far, and counts those for which that fails.
   Task<> FlushMarks();
 

@@ -2,6 +2,7 @@
 #include <sys/stat.h>
 
 #include "common/checksum.h"
+#include "common/command_rules.h"
 #include "common/extents.h"
 #include "common/permissions.h"
 #include "common/sparse_map.h"
@@ -13,10 +14,12 @@
 #include "meta/recovery/path_restrictions.h"
 #include "meta/recovery/recovery.h"
 #include "meta/state/archive_state.h"
+#include "meta/state/class_state.h"
 #include "meta/state/extent_store.h"
 #include "meta/state/history.h"
 #include "meta/state/layout.h"
 #include "meta/state/parents.h"
+#include "meta/state/partitions.h"
 #include "meta/state/projects.h"
 #include "meta/state/versions.h"
 
@@ -192,8 +195,8 @@ void RecordAdoption(ShardState& state, const pb::Inode& inode, Fid parent, const
 }
 
 bool IsDeletedInBackup(const ShardState& state, Fid fid) {
-  return !IsRollback(state) && fid <= MakeFid(state.shard(), state.header().recovery().backup_fid_sequence()) &&
-         !GetNamedFile(state, fid) && !GetFinding(state, fid);
+  return !IsRollback(state) && !IsNewerThanBackup(state.header().recovery(), fid) && !GetNamedFile(state, fid) &&
+         !GetFinding(state, fid);
 }
 
 void CreateAdoptedFile(ShardState& state, const pb::RecoveryCommand::Adoption& adoption, bool needs_new_fid) {
@@ -239,6 +242,27 @@ bool IsBetterFallback(const ShardState& state, const pb::CopyDescriptor& descrip
          GetStoredVersion(descriptor.data_version()) >= GetStoredVersion(inode.hsm().archived_data_version());
 }
 
+// For a known file whose copy is newer than the backup. The restore undoes a move, perhaps one out of a tree whose
+// files expire.
+void CompareName(ShardState& state, pb::Inode& inode, const pb::CopyDescriptor& descriptor) {
+  if (IsRollback(state) || !rules::kRecoveriesReportMoves.AppliesTo(state.entry_version())) return;
+  if (inode.recovery_doubt() == pb::DOUBT_NONE && HasExpiryWithoutArchives(ReadClassRegistry(state)))
+    inode.set_recovery_doubt(pb::DOUBT_ARCHIVED);
+  if (descriptor.parent() == 0 || !HasAllParents(inode)) return;
+  const Fid fid = inode.attributes().fid();
+  if (IsListedParent(state, inode, descriptor.parent())) {
+    const Fid owner = FindLocalOwner(state, descriptor.parent(), descriptor.name());
+    if (owner == 0 || state.GetEntry(owner, descriptor.name()).value_or(pb::DirectoryEntry()).fid() == fid) return;
+  } else {
+    inode.set_recovery_doubt(pb::DOUBT_MOVED);
+  }
+  if (!GetFinding(state, fid)) RecordFinding(state, inode, Finding::MOVED);
+  Finding finding = GetFinding(state, fid).value_or(Finding());
+  finding.set_archived_parent(descriptor.parent());
+  finding.set_archived_name(descriptor.name());
+  PutFinding(state, finding);
+}
+
 void UpdateKnownFile(ShardState& state, pb::Inode& inode, const pb::RecoveryCommand::Adoption& adoption,
                      bool replaces_lost_content = false) {
   const pb::CopyDescriptor& descriptor = adoption.copy_descriptor();
@@ -257,6 +281,7 @@ void UpdateKnownFile(ShardState& state, pb::Inode& inode, const pb::RecoveryComm
   } else if (inode.attributes().is_released() || IsRollback(state)) {
     hsm::ReleaseContent(state, inode);  // Its extents lay on top of the earlier object, or their chunks are gone.
   }
+  if (order >= 0) CompareName(state, inode, descriptor);
   QueueActions(state, inode, action);
   state.PutInode(inode);
 }
@@ -320,8 +345,7 @@ bool IsNewerObject(const ShardState& state, const pb::ObjectId& object) {
     return GetGeneration(ObjectId::FromProto(object)) > recovery.backup_generation() &&
            hsm::GetLastDetachedGeneration(state, object.fid()) <= recovery.backup_generation();
   }
-  if (!state.GetInode(object.fid()))
-    return !IsRollback(state) && object.fid() > MakeFid(state.shard(), recovery.backup_fid_sequence());
+  if (!state.GetInode(object.fid())) return !IsRollback(state) && IsNewerThanBackup(recovery, object.fid());
   const std::optional<pb::Inode> inode = GetNamedFile(state, object.fid());
   if (!inode || (IsRollback(state) && !IsContentGone(state, *inode))) return false;
   const pb::ObjectId& named = inode->hsm().object().id();

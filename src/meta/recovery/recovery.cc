@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/command_rules.h"
 #include "common/limits.h"
 #include "meta/hsm/records.h"
 #include "meta/state/history.h"
@@ -89,13 +90,25 @@ void LoadPages(ShardState& state, const pb::RecoveryCommand::LoadPages& load, Wr
   recovery.set_loaded_page_count(recovery.loaded_page_count() + load.pages_size());
 }
 
+// The lost history may have committed `intent`. Intents take their FIDs in the order of their indexes.
+void RecordUndecidedFids(ShardState& state, const pb::PrepareRequest& intent) {
+  if (!rules::kUndecidedFidsAreNewer.AppliesTo(state.entry_version())) return;
+  for (const pb::Step& step : intent.steps()) {
+    const Fid fid = step.create_inode().inode().attributes().fid();
+    if (fid != 0 && step.create_inode().has_undelete_source())
+      state.mutable_header().mutable_recovery()->add_undecided_fids(fid);
+  }
+}
+
 void EndLoad(ShardState& state, IntentTable& intents, const pb::RecoveryCommand::EndLoad& end) {
   if (end.page_count() != state.header().recovery().loaded_page_count()) return;
   state.Reload();
   intents.Reload();
   while (!intents.GetIntents().empty()) {
     const uint64_t index = intents.GetIntents().begin()->first;
-    intents.Finish(index, /*commit=*/std::ranges::count(end.committed_intents(), index) != 0);
+    const bool is_committed = std::ranges::count(end.committed_intents(), index) != 0;
+    if (!is_committed) RecordUndecidedFids(state, intents.GetIntents().at(index));
+    intents.Finish(index, is_committed);
   }
   state.mutable_header().mutable_recovery()->set_phase(pb::RecoveryState::RECONCILING);
 }
@@ -129,6 +142,7 @@ void FinishRecovery(ShardState& state, const pb::RecoveryTotals& totals) {
   pb::RecoveryState& recovery = *state.mutable_header().mutable_recovery();
   recovery.set_phase(pb::RecoveryState::FINISHED);
   *recovery.mutable_totals() = totals;
+  recovery.clear_undecided_fids();
 }
 
 void FinishInBatches(ShardState& state) {

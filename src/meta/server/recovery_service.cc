@@ -13,6 +13,7 @@
 #include "meta/hsm/records.h"
 #include "meta/recovery/path_restrictions.h"
 #include "meta/recovery/recovery.h"
+#include "meta/state/deletions.h"
 #include "meta/state/inode_encoding.h"
 #include "proto/undelete.pb.h"
 
@@ -112,6 +113,8 @@ Task<Result<pb::VerifyFilesResponse>> RecoveryService::VerifyFiles(const CallCon
   Reconcile& reconcile = *command.mutable_reconcile();
   if (request.has_chunks_after()) {
     ListChunks(ChunkId::FromProto(request.chunks_after()), response);
+  } else if (request.has_deletions_after_key()) {
+    ListDeletedFiles(request.deletions_after_key(), response);
   } else if (request.has_deleted_objects_after_fid()) {
     FIRN_CO_RETURN_IF_ERROR(co_await VerifyDeletedObjects(request.deleted_objects_after_fid(), response, reconcile));
   } else {
@@ -242,6 +245,30 @@ void RecoveryService::ListChunks(ChunkId after, pb::VerifyFilesResponse& respons
                           return std::cmp_less(response.chunks_size(), kFilesPerEntry);
                         });
   if (!response.chunks().empty()) *response.mutable_cursor() = *response.chunks().rbegin();
+}
+
+void RecoveryService::ListDeletedFiles(const std::string& after_key, pb::VerifyFilesResponse& response) {
+  const ShardState& state = core_.GetState();
+  const std::string prefix = MakeKey(Table::kDeletion);
+  state.Scan(std::max(after_key + '\0', prefix), GetPrefixEnd(prefix),
+             [&](std::string_view key, std::string_view value) {
+               const auto record = ParseStored<pb::DeletionRecord>(value);
+               const pb::Attributes& attributes = record.inode().attributes();
+               if (attributes.link_count() == 0 && record.successor() == 0 && record.inode().hsm().has_object() &&
+                   hsm::FindDeletedObject(state, hsm::GetObject(record.inode()).id())) {
+                 const pb::DeletionId id = DecodeDeletionKey(key);
+                 pb::RecoveryFinding& finding = *response.add_deleted_files();
+                 finding.set_kind(pb::RecoveryFinding::DELETED);
+                 finding.set_fid(attributes.fid());
+                 finding.set_uid(attributes.uid());
+                 finding.set_size(attributes.size());
+                 finding.set_parent(id.parent());
+                 finding.set_name(id.name());
+               }
+               response.set_scanned_count(response.scanned_count() + 1);
+               if (response.scanned_count() == kFilesPerEntry) response.set_last_deletion_key(key.data(), key.size());
+               return response.last_deletion_key().empty();
+             });
 }
 
 Task<Result<pb::ListFindingsResponse>> RecoveryService::ListFindings(const CallContext& /*context*/,

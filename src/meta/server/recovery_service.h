@@ -34,6 +34,7 @@ class RecoveryService {
   Task<Status> VerifyDeletedObjects(Fid after_fid, pb::VerifyFilesResponse& response, Reconcile& command);
   Task<Status> VerifyObjects(std::vector<pb::Inode> inodes, Reconcile& command);
   void ListChunks(ChunkId after, pb::VerifyFilesResponse& response);
+  void ListDeletedFiles(const std::string& after_key, pb::VerifyFilesResponse& response);
 
   LeaderCore& core_;
   const HistoryService& history_;

@@ -124,6 +124,13 @@ bool IsDueForExpiry(const ShardState& state, const pb::Inode& file, uint64_t cut
                    ToEpochMilliseconds(attributes.mtime())}) < cutoff_ms;
 }
 
+bool HasExpiryWithoutArchives(const pb::ClassRegistry& registry) {
+  return std::ranges::any_of(registry.classes(), [&](const pb::ClassPolicy& policy) {
+    return policy.no_archive() && policy.has_delete_unused_after_ms() &&
+           std::ranges::count(registry.roots(), policy.name(), &pb::ClassRoot::class_name) != 0;
+  });
+}
+
 std::string GetDirectoryClass(const pb::ClassRegistry& registry, const pb::Attributes& directory) {
   const pb::ClassRoot* root = FindClassRoot(registry, directory.fid());
   return root != nullptr ? root->class_name() : directory.former_class();

@@ -28,6 +28,9 @@ std::optional<uint64_t> GetExpiryCutoff(const ShardState& state, const pb::Class
 // The conditions that the inode alone decides.
 bool IsDueForExpiry(const ShardState& state, const pb::Inode& file, uint64_t cutoff_ms);
 
+// Whether an applied class deletes files and forbids their archive.
+bool HasExpiryWithoutArchives(const pb::ClassRegistry& registry);
+
 // The class that is applied to `directory` itself, or that its deleted original had. Empty if there is none.
 std::string GetDirectoryClass(const pb::ClassRegistry& registry, const pb::Attributes& directory);
 // An undeleted directory whose original had a class. Nothing below it expires until it has a record in `registry`.

@@ -61,11 +61,15 @@ bool HasOrderedVersion(const pb::CopyDescriptor& descriptor) {
   return GetEntryGeneration(descriptor.data_version()) >= GetGeneration(ObjectId::FromProto(descriptor.id()));
 }
 
+bool IsNewerThanBackup(const pb::RecoveryState& recovery, Fid fid) {
+  return fid > MakeFid(GetShard(fid), recovery.backup_fid_sequence()) ||
+         std::ranges::binary_search(recovery.undecided_fids(), fid);
+}
+
 uint32_t GetDivergedGeneration(const pb::RecoveryState& recovery, const pb::CopyDescriptor& descriptor) {
   if (recovery.is_rollback() || !descriptor.has_backup_id() || descriptor.backup_id() == recovery.backup_id()) return 0;
   // A file that is newer than the backup has no content there.
-  const Fid fid = descriptor.id().fid();
-  if (fid > MakeFid(GetShard(fid), recovery.backup_fid_sequence())) return 0;
+  if (IsNewerThanBackup(recovery, descriptor.id().fid())) return 0;
   const uint32_t generation = GetStoredVersion(descriptor.data_version()) >> kChangeCountBits;
   return generation > recovery.backup_generation() ? generation : 0;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "common/ids.h"
 #include "proto/archive.pb.h"
 #include "proto/meta_state.pb.h"
 
@@ -24,6 +25,9 @@ void AdvanceDataVersion(const pb::ShardHeader& header, bool is_append, pb::Attri
 // Whether the stored form of the copy's data_version can be compared with those of earlier generations. Version 0.2.0
 // counted on from the version in the backup.
 bool HasOrderedVersion(const pb::CopyDescriptor& descriptor);
+
+// Whether the file `fid` was created after the backup of `recovery`.
+bool IsNewerThanBackup(const pb::RecoveryState& recovery, Fid fid);
 
 // The generation that wrote the content of `descriptor`, if it is later than the backup of `recovery` and began from
 // other metadata. Such content may lack changes that the backup has. Otherwise returns 0.

@@ -46,15 +46,23 @@ def test_undelete_survives_the_loss_of_the_metadata_as_soon_as_it_returns(cluste
     assert_same_bytes(path.read_bytes(), content)
 
 
-def test_undelete_warns_only_if_no_archive_node_records_it(cluster):
+def test_undelete_succeeds_only_once_an_archive_node_has_recorded_it(cluster):
     paths = [create_deleted_file(cluster, name)[0] for name in ("first", "second")]
-    has_warned = []
+    nodes = cluster.list_processes("archive")
+    outcomes = []
 
-    for node, path in zip(cluster.list_processes("archive"), paths, strict=True):
+    def run_undelete(*arguments):
+        result = cluster.run_firn("undelete", *arguments, check=False)
+        return result.returncode, "not yet recorded" in result.stderr
+
+    for node, path in zip(nodes, paths, strict=True):
         cluster.kill(node)
-        has_warned.append("not yet recorded" in cluster.run_firn("undelete", path).stderr)
+        outcomes.append(run_undelete(path))
 
-    assert has_warned == [False, True]
+    assert outcomes == [(0, False), (75, True)]
+    assert run_undelete(paths[1]) == run_undelete("-r", cluster.mounts[0]) == (75, True)
+    cluster.start(nodes[0])
+    wait_until(lambda: run_undelete(paths[1]) == (0, False), "a recorded undelete")
 
 
 def test_mark_is_removed_after_the_purge_of_its_object(cluster):

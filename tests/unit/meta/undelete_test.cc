@@ -3,6 +3,7 @@
 #include "archive/imported_volume.h"
 #include "meta/hsm/detached_objects.h"
 #include "meta/hsm/records.h"
+#include "meta/recovery/recovery.h"
 #include "meta/state/deletions.h"
 #include "state_machine_fixture.h"
 
@@ -32,9 +33,9 @@ class UndeleteTest : public StateMachineFixture {
   }
 
   // Returns the request that undeletes the name.
-  pb::Undelete Remove(const std::string& name) {
+  pb::Undelete Remove(const std::string& name, uint32_t uid = 0) {
     const pb::DirectoryEntry entry = GetEntry(kRootFid, name);
-    EXPECT_EQ(Apply(MakeRequest(PlanRemove(kRootFid, entry))).error(), pb::OK);
+    EXPECT_EQ(Apply(MakeRequest(PlanRemove(kRootFid, entry), uid)).error(), pb::OK);
     pb::Undelete request;
     request.set_parent(kRootFid);
     request.set_type(entry.type());
@@ -71,10 +72,40 @@ class UndeleteTest : public StateMachineFixture {
     Apply(command);
   }
 
-  void TrimQueues(uint64_t limit) {
+  void TrimQueues(uint64_t limit, uint64_t guaranteed_count = 0) {
     pb::Command command;
-    command.mutable_hsm()->mutable_trim_deletions()->mutable_queue_limits()->Resize(4, limit);
+    pb::TrimDeletionsCommand& trim = *command.mutable_hsm()->mutable_trim_deletions();
+    trim.mutable_queue_limits()->Resize(4, limit);
+    UserQueueLimits limits;
+    using enum DeletionQueue;
+    for (const DeletionQueue kind : {kStructure, kFormerNames, kOtherFiles, kRecentEmptyFiles})
+      limits[kind] = {limit, guaranteed_count};
+    UserQueues queues;
+    EXPECT_FALSE(ReadUserQueues(GetState(), queues));
+    for (const auto& queue : PlanUserTrims(GetState(), queues, limits)) *trim.add_user_queues() = queue;
     Apply(command);
+  }
+
+  void OpenRootToAll() {
+    pb::Command command = MakeRequest();
+    pb::SetAttributes& change = *command.mutable_mutate()->mutable_mutation()->mutable_set_attributes();
+    change.set_fid(kRootFid);
+    change.set_mode(0777);
+    EXPECT_EQ(Apply(command).error(), pb::OK);
+  }
+
+  std::vector<pb::Undelete> CreateAndRemoveDirectories(uint32_t caller_uid, uint32_t owner_uid, int count) {
+    std::vector<pb::Undelete> requests;
+    for (int index = 0; index < count; ++index) {
+      const std::string name = std::to_string(last_index);
+      Create(kRootFid, name, S_IFDIR | 0755, owner_uid);
+      requests.push_back(Remove(name, caller_uid));
+    }
+    return requests;
+  }
+
+  int64_t CountUndeletes(const std::vector<pb::Undelete>& requests) {
+    return std::ranges::count_if(requests, [this](const pb::Undelete& request) { return Undelete(request) == pb::OK; });
   }
 };
 
@@ -158,6 +189,87 @@ TEST_F(UndeleteTest, FloodOfEmptyFilesEvictsOnlyTheirOwnOldestRecords) {
   for (const pb::Undelete& request : requests) {
     EXPECT_EQ(Undelete(request), request.id().name() == "a" ? pb::NOT_FOUND : pb::OK) << request.id().name();
   }
+}
+
+TEST_F(UndeleteTest, FloodOfOneUserEvictsOnlyThatUsersRecords) {
+  OpenRootToAll();
+  const auto other_requests = CreateAndRemoveDirectories(/*caller_uid=*/1, /*owner_uid=*/1, 2);
+  const auto foreign_requests = CreateAndRemoveDirectories(/*caller_uid=*/2, /*owner_uid=*/1, 2);
+  const auto flood_requests = CreateAndRemoveDirectories(/*caller_uid=*/2, /*owner_uid=*/2, 50);
+  TrimQueues(/*limit=*/10);
+  EXPECT_EQ(CountUndeletes(other_requests), 2);
+  EXPECT_EQ(CountUndeletes(foreign_requests), 2);
+  EXPECT_EQ(CountUndeletes(flood_requests), 6);
+  EXPECT_EQ(Undelete(flood_requests.front()), pb::NOT_FOUND);
+  AdvanceClock(kRetention);
+  TrimQueues(/*limit=*/10);
+  EXPECT_FALSE(HasDeletions(GetState()));
+}
+
+TEST_F(UndeleteTest, EachUserKeepsTheGuaranteedRecordsBeyondTheTotal) {
+  OpenRootToAll();
+  const auto first_requests = CreateAndRemoveDirectories(/*caller_uid=*/1, /*owner_uid=*/1, 10);
+  const auto second_requests = CreateAndRemoveDirectories(/*caller_uid=*/2, /*owner_uid=*/2, 50);
+  TrimQueues(/*limit=*/10, /*guaranteed_count=*/10);
+  EXPECT_EQ(CountUndeletes(first_requests), 10);
+  EXPECT_EQ(CountUndeletes(second_requests), 10);
+}
+
+TEST_F(UndeleteTest, RenamesEvictNoRecordOfARemovedDirectory) {
+  const auto requests = CreateAndRemoveDirectories(/*caller_uid=*/0, /*owner_uid=*/0, 2);
+  Create(kRootFid, "moving-0", S_IFDIR | 0755);
+  for (int index = 0; index < 20; ++index) {
+    pb::Rename rename;
+    rename.set_source_parent(kRootFid);
+    rename.set_target_parent(kRootFid);
+    *rename.mutable_source() = GetEntry(kRootFid, fmt::format("moving-{}", index));
+    rename.mutable_target()->set_name(fmt::format("moving-{}", index + 1));
+    ASSERT_EQ(Apply(MakeRequest(PlanRename(rename))).error(), pb::OK);
+  }
+  TrimQueues(/*limit=*/2);
+  EXPECT_EQ(CountUndeletes(requests), 2);
+}
+
+TEST_F(UndeleteTest, ArchivedFileKeepsItsRecordDuringAShortageOfSpace) {
+  CreateArchivedFile("archived");
+  Create(kRootFid, "empty");
+  pb::Command command;
+  command.mutable_hsm()->mutable_trim_deletions()->set_skips_deletion_records(true);
+  Apply(command);
+  EXPECT_EQ(Undelete(Remove("archived")), pb::OK);
+  EXPECT_EQ(Undelete(Remove("empty")), pb::NOT_FOUND);
+}
+
+TEST_F(UndeleteTest, RestoreAdoptsTheCopiesOfAFileWhoseUndeleteWasUndecidedInTheBackup) {
+  const pb::ObjectId object = CreateArchivedFile("file");
+  Prepare(Remove("file"));
+
+  sim::MemoryStore restored_store;
+  ShardStateMachine restored(kFirstShard, restored_store);
+  const auto apply = [&](const pb::RecoveryCommand& recovery) {
+    pb::Command command;
+    command.set_version(command_version);
+    *command.mutable_recovery() = recovery;
+    WriteBatch batch;
+    restored.Apply(++last_index, command, batch);
+  };
+  pb::RecoveryCommand recovery;
+  recovery.mutable_begin()->set_header(GetState().header().SerializeAsString());
+  apply(recovery);
+  WriteBatch pages;
+  GetState().Scan("\x01", "\xff", [&](std::string_view key, std::string_view value) {
+    if (key != MakeKey(Table::kHeader)) pages.Put(std::string(key), std::string(value));
+    return true;
+  });
+  restored_store.Write(pages);
+  recovery.mutable_end_load();
+  apply(recovery);
+
+  pb::ObjectId later_object;
+  later_object.set_fid(object.fid() + 1);
+  later_object.set_action_id(last_index);
+  EXPECT_TRUE(IsNewerObject(restored.GetState(), later_object));
+  EXPECT_FALSE(IsNewerObject(restored.GetState(), object));
 }
 
 TEST_F(UndeleteTest, ObjectListingPagesThroughDeletedAndUndeletedFiles) {
