@@ -195,6 +195,7 @@ class CallRecord : public std::enable_shared_from_this<CallRecord> {
             stale_lookup, request_count_, request_time_, last_lookup_, lookup_of_previous_name_, retried_change_,
             refused_retry_, inode_retry_end_, inode_retry_deadline_, is_first_request_expected_,
             is_final_request_expected_, path_walk, slow_requests.start_time, slow_requests.end_time);
+    if (archive.GetVersion() >= 2) archive(size_request.request_count, size_request.start_time);
     if (archive.TransferNumber(MayBeInXattrRetry() ? 1 : 0) == 0) return;
     if (archive.IsReading()) BeginXattrRetry();
     archive(*retry_xattrs_);

@@ -65,9 +65,7 @@ Duration LockQueueMonitor::GetProbeAge(Fid lock) const {
 
 TimePoint LockQueueMonitor::GetOldestWaitStart() const {
   TimePoint wait_start = kNoDeadline;
-  for (const auto& [lock, queue] : queues_) {
-    if (queue.probe_start != kNoDeadline) wait_start = std::min(wait_start, queue.wait_start);
-  }
+  for (const auto& [lock, queue] : queues_) wait_start = std::min(wait_start, queue.wait_start);
   return wait_start;
 }
 

@@ -80,7 +80,7 @@ class LockQueueMonitor {
   // An upper and a lower bound on the longest wait for `lock`. Both are 0 unless slow requests hold it.
   Duration GetMaxWait(Fid lock) const;
   Duration GetProbeAge(Fid lock) const;
-  // When the oldest call in any queue may have begun, or kNoDeadline if no probe is waiting.
+  // When the oldest call in any queue may have begun, or kNoDeadline without a queue.
   TimePoint GetOldestWaitStart() const;
   // Each rename in a queue can wait for another directory, and so for any request. This is when the oldest may have
   // begun, or kNoDeadline without such a queue.

@@ -79,7 +79,9 @@ void LockQueueMonitor::Transfer(StateArchive& archive) {
     Queue& queue = archive.IsReading() ? GetOrCreateQueue(lock, GetNow() - kProbeInterval) : queues_.at(lock);
     archive(queue.wait_start, queue.is_draining);
     TransferDuration(archive, queue.used_budget);
-    if (archive.IsReading()) queue.hold_time = GetNow() + kProbeInterval;
+    if (!archive.IsReading()) return;
+    queue.hold_time = GetNow() + kProbeInterval;
+    queue.probe_start = GetNow();  // The predecessor's probe may still be waiting.
   });
 }
 
