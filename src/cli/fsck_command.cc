@@ -69,7 +69,7 @@ judged, and what awaits its purge or is in quarantine is no leak.
 
 JSON fields:
   errors                                   Up to 1,000 faults of the metadata, and what could not be scanned
-  missing_chunks, missing_archive_objects  Replicas and copies that are absent or bad
+  missing_chunks, missing_archive_objects  Replicas and copies that are absent or bad, and second copies in one domain
   leaked_chunks, leaked_archive_objects    Those that nothing can refer to, and that are still there after 20 s
   leaked_temporary_files                   Those that no running restore owns
   details                                  Up to 1,000 of the chunks and objects behind those counts

@@ -23,6 +23,7 @@ struct ImportArguments {
   size_t job_count = 16;
   bool is_check_only = false;
   bool skips_object_checks = false;
+  bool reapplies = false;
   bool is_json = false;
 };
 
@@ -30,7 +31,7 @@ Task<> PrintProgress(const Importer& importer) {
   for (uint64_t previous_count = 0;;) {
     co_await Sleep(kProgressInterval);
     const ImportProgress progress = importer.GetProgress();
-    const uint64_t count = progress.created_count + progress.unchanged_count;
+    const uint64_t count = progress.created_count + progress.unchanged_count + progress.skipped_count;
     std::cerr << fmt::format("{} files, {} a second; complete up to line {}\n", count,
                              (count - std::exchange(previous_count, count)) / (kProgressInterval / 1s),
                              progress.finished_line_count);
@@ -42,6 +43,7 @@ void PrintSummary(const ImportProgress& progress, bool is_json) {
     PrintJson({{"imported", progress.created_count},
                {"imported_bytes", progress.created_bytes},
                {"already_imported", progress.unchanged_count},
+               {"skipped", progress.skipped_count},
                {"conflicts", progress.conflict_count},
                {"complete_lines", progress.finished_line_count}});
     return;
@@ -49,6 +51,11 @@ void PrintSummary(const ImportProgress& progress, bool is_json) {
   std::cout << fmt::format("Imported {} files with {} bytes; {} were already imported, {} conflicts.\n",
                            progress.created_count, progress.created_bytes, progress.unchanged_count,
                            progress.conflict_count);
+  if (progress.skipped_count == 0) return;
+  std::cout << fmt::format(
+      "Skipped {} lines of an earlier import whose paths were removed, renamed or changed since; --reapply applies "
+      "them again.\n",
+      progress.skipped_count);
 }
 
 Task<ExitStatus> ImportManifest(const ImportArguments& arguments, const ClusterConfig& config, Network& network,
@@ -59,7 +66,7 @@ Task<ExitStatus> ImportManifest(const ImportArguments& arguments, const ClusterC
       .source_name = arguments.manifest_path == "-" ? "standard input" : EscapeName(arguments.manifest_path),
       .skipped_line_count = arguments.skipped_line_count,
       .requires_final_newline = !is_seekable};
-  Importer importer(network, config, arguments.job_count, !arguments.skips_object_checks);
+  Importer importer(network, config, arguments.job_count, !arguments.skips_object_checks, arguments.reapplies);
   if (is_seekable || arguments.is_check_only) {
     ManifestReader reader(input, config, options);
     const Status status = co_await importer.Check(reader);
@@ -107,6 +114,8 @@ void AddImportCommand(CLI::App& app, ExitStatus& exit_status) {
   command.add_flag("--check", arguments->is_check_only, "Only check the manifest");
   command.add_flag("--skip-object-checks", arguments->skips_object_checks,
                    "Ask each back end only for the size of its first object");
+  command.add_flag("--reapply", arguments->reapplies,
+                   "Also recreate removed paths and reset directories that were imported before");
   command.add_option("--skip-lines", arguments->skipped_line_count, "Ignore this many lines at the start")
       ->transform(RemoveLeadingZeros);
   command.add_option("--jobs", arguments->job_count, "Batches of files in flight")
@@ -122,7 +131,7 @@ void AddImportCommand(CLI::App& app, ExitStatus& exit_status) {
 `volume` N is the file imported/N in the directory of the archive node `node`, and KEY names an object in that node's
 back end. `checksum` is XXH3-64, for an object also md5:HEX or adler32:HEX, or - to compute it at the first restore. A
 file is checked completely before anything is imported; a pipe is imported up to its first bad line. Running it again
-skips the files that exist, and several imports may run at once.
+skips the lines that it has applied, and several imports may run at once.
 
 Example:
   firn import --config /etc/firn/firn.toml tapes.tsv)");

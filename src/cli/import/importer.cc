@@ -9,16 +9,15 @@
 
 #include "archive/archive_methods.h"
 #include "archive/imported_volume.h"
+#include "archive/object_lookup.h"
+#include "cli/import/existing_files.h"
 #include "cli/import/link_import.h"
 #include "cli/output.h"
-#include "cluster/meta_methods.h"
 #include "cluster/placement.h"
 #include "cluster/shard_router.h"
-#include "common/checksum.h"
 #include "common/escape.h"
 #include "io/future.h"
 #include "runtime/worker_pool.h"
-#include "storage/shard_calls.h"
 
 namespace firn {
 namespace {
@@ -64,14 +63,17 @@ pb::ArchiveObject MakeObject(Fid fid, const pb::Import::File& file) {
 
 }  // namespace
 
-Importer::Importer(Network& network, const ClusterConfig& config, size_t job_count, bool checks_all_objects)
+Importer::Importer(Network& network, const ClusterConfig& config, size_t job_count, bool checks_all_objects,
+                   bool reapplies)
     : network_(network),
       config_(config),
       job_count_(job_count),
+      reapplies_(reapplies),
       checks_all_objects_(checks_all_objects),
       client_(network, config),
       maps_(network, config),
-      archive_(ArchiveClient::Create(network, config)) {
+      archive_(ArchiveClient::Create(network, config)),
+      records_(client_.GetRouter(), config, kImportTimeout) {
   caller_.timeout = kImportTimeout;
 }
 
@@ -107,7 +109,8 @@ Task<Status> Importer::ReadManifest(ManifestReader& reader, bool should_import) 
       co_await jobs.WaitUntilAtMost(job_count_ - 1);
       status = co_await KeepValidLines(reader, batch);
       if (!failure_.ok()) break;
-      if (should_import && (status.ok() || !batch.line_numbers.empty())) jobs.Spawn(RunBatch(reader, std::move(batch)));
+      if (should_import && (status.ok() || batch.owner || !batch.line_numbers.empty()))
+        jobs.Spawn(RunBatch(reader, std::move(batch)));
       if (!status.ok()) break;
     }
     batches = co_await next_batches.Take();
@@ -241,39 +244,68 @@ Task<Status> Importer::ImportBatch(const ManifestReader& reader, ManifestBatch& 
     co_return Status();
   }
   FIRN_CO_RETURN_IF_ERROR(parent);
+  if (*parent == 0) {
+    progress_.skipped_count += batch.request.files_size() + (batch.link ? 1 : 0);
+    co_return Status();
+  }
+  if (batch.owner)
+    FIRN_CO_RETURN_IF_ERROR(co_await records_.RecordLines(batch, std::vector(1, &std::as_const(*batch.owner))));
   if (batch.link) co_return co_await ImportLinkBatch(reader, batch, *parent);
-  if (batch.request.files().empty()) co_return Status();
-  batch.request.set_parent(*parent);
-  for (pb::Import::File& file : *batch.request.mutable_files())
-    file.set_shares_domain(SharesDomain(maps_.GetMap(), file));
-  const Result<std::vector<pb::ItemResult>> items = co_await client_.ImportFiles(caller_, batch.request);
-  FIRN_CO_RETURN_IF_ERROR(items);
+  co_return batch.request.files().empty() ? Status() : co_await ImportFileBatch(reader, batch, *parent);
+}
 
+Task<Status> Importer::ImportFileBatch(const ManifestReader& reader, ManifestBatch& batch, Fid parent) {
+  batch.request.set_parent(parent);
+  for (pb::Import::File& file : *batch.request.mutable_files()) {
+    file.set_shares_domain(SharesDomain(maps_.GetMap(), file));
+    file.set_reapplies(reapplies_ && file.line_hash() != 0);
+  }
+  Result<std::vector<pb::ItemResult>> items = co_await client_.ImportFiles(caller_, batch.request);
+  FIRN_CO_RETURN_IF_ERROR(items);
+  const auto existing_objects = co_await CompareExistingFiles(batch.request, *items);
+  FIRN_CO_RETURN_IF_ERROR(existing_objects);
+
+  const ShardId record_shard = GetImportShard(config_, batch.directory);
   std::vector<pb::ArchiveObject> stored_objects;
+  std::vector<const pb::Import::File*> unrecorded_lines;
   for (int index = 0; index < batch.request.files_size(); ++index) {
     const pb::Import::File& file = batch.request.files(index);
     const pb::ItemResult& item = (*items)[index];
+    const bool has_stored_copy = std::ranges::any_of(file.locations(), IsStoredCopy);
     if (item.error() == pb::OK) {
       ++progress_.created_count;
       progress_.created_bytes += file.size();
+      if (has_stored_copy) stored_objects.push_back(MakeObject(item.fid(), file));
+    } else if (item.error() == pb::NOT_FOUND) {
+      ++progress_.skipped_count;
     } else if (item.fid() != 0) {
       ++progress_.unchanged_count;
+      const auto object = existing_objects->find({.fid = item.fid()});
+      if (has_stored_copy && object != existing_objects->end()) stored_objects.push_back(object->second);
     } else {
       ReportConflict(reader, batch.line_numbers[index],
-                     fmt::format("{} exists with other content and is left as it is", EscapeName(file.name())));
+                     fmt::format("{} exists with other content, attributes or locations, and is left as it is",
+                                 EscapeName(file.name())));
       continue;
     }
-    if (std::ranges::any_of(file.locations(), IsStoredCopy)) stored_objects.push_back(MakeObject(item.fid(), file));
+    // The entry that creates a file records its line on the file's shard.
+    if (item.error() != pb::OK || GetShard(item.fid()) != record_shard) unrecorded_lines.push_back(&file);
   }
-  if (std::ranges::any_of(*items, [](const pb::ItemResult& item) { return item.error() != pb::OK; }))
-    FIRN_CO_RETURN_IF_ERROR(co_await EraseUnreferencedObjects(stored_objects));
+  FIRN_CO_RETURN_IF_ERROR(co_await records_.RecordLines(batch, std::move(unrecorded_lines)));
   co_return co_await RegisterCopies(std::move(stored_objects));
 }
 
 Task<Status> Importer::ImportLinkBatch(const ManifestReader& reader, const ManifestBatch& batch, Fid parent) {
   const auto follows_unfinished_line = [&] { return *unfinished_lines_.begin() < batch.first_line_number; };
-  const bool may_lack_target = follows_unfinished_line();
-  Result<bool> is_new = co_await ImportLink(client_, caller_, parent, *batch.link);
+  const pb::Import::File& line = batch.link->file;
+  const bool may_lack_target = IsApplied(line) && follows_unfinished_line();
+  const Status presence = IsApplied(line) ? Status() : (co_await client_.Lookup(caller_, parent, line.name())).status();
+  Result<bool> is_new =
+      presence.ok() ? co_await ImportLink(client_, caller_, parent, *batch.link) : Result<bool>(presence);
+  if (is_new.code() == pb::NOT_FOUND && !IsApplied(line)) {
+    ++progress_.skipped_count;
+    co_return Status();
+  }
   if (is_new.code() == pb::NOT_FOUND && may_lack_target) {
     while (follows_unfinished_line() && failure_.ok()) co_await batch_ended_.Wait();
     FIRN_CO_RETURN_IF_ERROR(failure_);
@@ -285,24 +317,39 @@ Task<Status> Importer::ImportLinkBatch(const ManifestReader& reader, const Manif
   }
   FIRN_CO_RETURN_IF_ERROR(is_new);
   ++(*is_new ? progress_.created_count : progress_.unchanged_count);
-  co_return Status();
+  co_return co_await records_.RecordLines(batch, std::vector(1, &line));
 }
 
-// A file that was undeleted or archived again since its import has another object id than MakeObject gives it.
-Task<Status> Importer::EraseUnreferencedObjects(std::vector<pb::ArchiveObject>& objects) {
-  std::map<ShardId, std::vector<pb::ArchiveObject>> objects_by_shard;
-  for (pb::ArchiveObject& object : std::exchange(objects, {}))
-    objects_by_shard[GetShard(object.id().fid())].push_back(std::move(object));
-  for (auto& [shard, shard_objects] : objects_by_shard) {
-    pb::CheckObjectsRequest request;
-    for (const pb::ArchiveObject& object : shard_objects) *request.add_objects() = object.id();
-    const Result<pb::CheckObjectsResponse> response =
-        co_await client_.GetRouter().Call(shard, methods::kCheckObjects, request, GetNow() + kImportTimeout);
-    FIRN_CO_RETURN_IF_ERROR(response);
-    for (size_t index = 0; pb::ArchiveObject & object : shard_objects) {
-      if (GetVerdict(*response, index++) != pb::VERDICT_GARBAGE) objects.push_back(std::move(object));
+Task<Result<std::map<ObjectId, pb::ArchiveObject>>> Importer::CompareExistingFiles(const pb::Import& request,
+                                                                                   std::vector<pb::ItemResult>& items) {
+  const auto is_existing = [](const pb::ItemResult& item) { return item.error() != pb::OK && item.fid() != 0; };
+  std::set<ObjectId> ids;
+  for (const pb::ItemResult& item : items) {
+    if (is_existing(item)) ids.insert({.fid = item.fid()});
+  }
+  auto objects = co_await FetchObjects(client_.GetRouter(), std::move(ids), kImportTimeout);
+  FIRN_CO_RETURN_IF_ERROR(objects);
+  std::vector<Task<Status>> comparisons;
+  for (int index = 0; pb::ItemResult & item : items) {
+    const pb::Import::File& line = request.files(index++);
+    if (!is_existing(item)) continue;
+    const auto object = objects->find({.fid = item.fid()});
+    if (!HasContentOfLine(object == objects->end() ? nullptr : &object->second, line)) {
+      item.clear_fid();
+    } else if (!line.only_compares()) {
+      comparisons.push_back(CompareAttributes(line, item));
     }
   }
+  for (const Status& status : co_await WhenAll(std::move(comparisons))) FIRN_CO_RETURN_IF_ERROR(status);
+  co_return objects;
+}
+
+// Without a record of `line`, a difference may be a correction of the manifest instead of a user's change.
+Task<Status> Importer::CompareAttributes(const pb::Import::File& line, pb::ItemResult& item) {
+  const Result<InodeInfo> inode = co_await client_.GetAttributes(caller_, item.fid());
+  if (inode.code() != pb::STALE && inode.code() != pb::NOT_FOUND) FIRN_CO_RETURN_IF_ERROR(inode);
+  if (!inode.ok() || !HasOwnerAndMode(inode->attributes, line) || inode->attributes.mtime() != line.mtime())
+    item.clear_fid();
   co_return Status();
 }
 
@@ -333,15 +380,43 @@ Task<Result<Fid>> Importer::PrepareDirectory(ManifestBatch& batch) {
   const auto conflicts = [&](const ManifestBatch* other) {
     return ChangesPathOf(*other, batch) || ChangesPathOf(batch, *other);
   };
+  if (GetFeatureLevel(maps_.GetMap()) >= kFormat5Level)
+    FIRN_CO_RETURN_IF_ERROR(co_await records_.MarkRecordedLines(batch));
   while (std::any_of(preparing_batches_.begin(), position, conflicts)) co_await directory_prepared_.Wait();
+  const auto is_applied = [this](const pb::Import::File& line) { return IsApplied(line); };
+  const bool sets_owner = batch.owner && IsApplied(*batch.owner);
+  const bool adds_names =
+      (batch.link && IsApplied(batch.link->file)) || std::ranges::any_of(batch.request.files(), is_applied);
+  if (!sets_owner && (batch.owner || !adds_names)) {
+    const Result<Fid> existing = co_await FindDirectory(batch);
+    if (!existing.ok() || !adds_names) co_return existing;
+  }
   // The import may end before SetAttributes, so a private directory is created with its mode.
-  const uint32_t mode = batch.owner ? batch.owner->mode() : kImplicitDirectoryMode;
+  const uint32_t mode = sets_owner ? batch.owner->mode() : kImplicitDirectoryMode;
+  if (sets_owner) absent_directories_.erase(batch.directory);
   const Result<Fid> directory = co_await ResolveDirectory(batch.directory, mode);
-  if (!directory.ok() || !batch.owner) co_return directory;
-  batch.owner->set_fid(*directory);
-  batch.owner->set_ignores_quotas(true);
-  FIRN_CO_RETURN_IF_ERROR(co_await client_.SetAttributes(caller_, *batch.owner));
+  if (directory.ok() && sets_owner) FIRN_CO_RETURN_IF_ERROR(co_await SetOwner(*directory, *batch.owner));
   co_return directory;
+}
+
+// Returns 0 if it is absent. The directory's own line, if `batch` has it, is one that is not applied.
+Task<Result<Fid>> Importer::FindDirectory(const ManifestBatch& batch) {
+  const Result<InodeInfo> inode = co_await client_.LookupPath(caller_, batch.directory);
+  if (inode.code() != pb::NOT_FOUND && inode.code() != pb::NOT_DIRECTORY) FIRN_CO_RETURN_IF_ERROR(inode);
+  const bool exists = inode.ok() && S_ISDIR(inode->attributes.mode());
+  if (batch.owner && !exists) absent_directories_[batch.directory] = *batch.owner;
+  if (batch.owner && !(exists && HasOwnerAndMode(inode->attributes, *batch.owner))) ++progress_.skipped_count;
+  co_return exists ? inode->attributes.fid() : Fid{0};
+}
+
+Task<Status> Importer::SetOwner(Fid directory, const pb::Import::File& line) {
+  pb::SetAttributes change;
+  change.set_fid(directory);
+  change.set_uid(line.uid());
+  change.set_gid(line.gid());
+  change.set_mode(line.mode());
+  change.set_ignores_quotas(true);
+  co_return (co_await client_.SetAttributes(caller_, std::move(change))).status();
 }
 
 Task<Result<Fid>> Importer::ResolveDirectory(std::string path, uint32_t mode) {
@@ -365,9 +440,11 @@ Task<Result<Fid>> Importer::CreateDirectory(const std::string& path, uint32_t mo
   const Result<Fid> parent =
       co_await ResolveDirectory(path.substr(0, std::max<size_t>(name_begin, 1) - 1), kImplicitDirectoryMode);
   FIRN_CO_RETURN_IF_ERROR(parent);
-  const ShardId shard = kFirstShard + ComputeHash(path) % config_.shard_count;
+  const auto line = absent_directories_.extract(path);
   const Result<pb::Attributes> created =
-      co_await client_.CreateDirectory(caller_, *parent, name, mode, shard, /*ignores_quotas=*/true);
+      co_await client_.CreateDirectory(caller_, *parent, name, line ? line.mapped().mode() : mode,
+                                       GetImportShard(config_, path), /*ignores_quotas=*/true);
+  if (created.ok() && line) FIRN_CO_RETURN_IF_ERROR(co_await SetOwner(created->fid(), line.mapped()));
   if (created.ok()) co_return created->fid();
   if (created.code() != pb::ALREADY_EXISTS) co_return created.status();
   const Result<InodeInfo> existing = co_await client_.LookupForTraversal(caller_, *parent, name);

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "archive/archive_client.h"
+#include "cli/import/line_records.h"
 #include "cli/import/manifest.h"
 #include "client/client.h"
 #include "cluster/map_client.h"
@@ -19,6 +20,7 @@ struct ImportProgress {
   uint64_t created_count = 0;
   uint64_t created_bytes = 0;
   uint64_t unchanged_count = 0;      // Files that an earlier run has imported.
+  uint64_t skipped_count = 0;        // Lines of an earlier run whose paths were removed, renamed or changed since.
   uint64_t conflict_count = 0;       // Paths that exist with other content.
   uint64_t finished_line_count = 0;  // No line up to this one needs to be sent again.
 };
@@ -27,7 +29,8 @@ struct ImportProgress {
 // nothing, so an interrupted import leaves only whole stubs and can simply run again.
 class Importer {
  public:
-  Importer(Network& network, const ClusterConfig& config, size_t job_count, bool checks_all_objects);
+  // With `reapplies`, the lines that would be skipped are applied again.
+  Importer(Network& network, const ClusterConfig& config, size_t job_count, bool checks_all_objects, bool reapplies);
 
   // Checks every line, against the archive nodes' volumes too. Changes nothing.
   Task<Status> Check(ManifestReader& reader);
@@ -53,10 +56,18 @@ class Importer {
   Task<> RunBatch(const ManifestReader& reader, ManifestBatch batch);
   Task<Status> ImportBatch(const ManifestReader& reader, ManifestBatch& batch);
   Task<Status> ImportLinkBatch(const ManifestReader& reader, const ManifestBatch& batch, Fid parent);
-  Task<Status> EraseUnreferencedObjects(std::vector<pb::ArchiveObject>& objects);
+  Task<Status> ImportFileBatch(const ManifestReader& reader, ManifestBatch& batch, Fid parent);
+  // Clears the FID of each item whose existing file is not that of its line. Returns the imported objects of the files.
+  Task<Result<std::map<ObjectId, pb::ArchiveObject>>> CompareExistingFiles(const pb::Import& request,
+                                                                           std::vector<pb::ItemResult>& items);
+  Task<Status> CompareAttributes(const pb::Import::File& line, pb::ItemResult& item);
+  bool IsApplied(const pb::Import::File& line) const { return reapplies_ || !line.only_compares(); }
   void ReportConflict(const ManifestReader& reader, uint64_t line_number, std::string_view problem);
   Task<Status> RegisterCopies(std::vector<pb::ArchiveObject> objects);
+  // Returns 0 if the directory is absent and no line of `batch` is to be applied.
   Task<Result<Fid>> PrepareDirectory(ManifestBatch& batch);
+  Task<Result<Fid>> FindDirectory(const ManifestBatch& batch);
+  Task<Status> SetOwner(Fid directory, const pb::Import::File& line);
   // `mode` applies only if the last component is absent.
   Task<Result<Fid>> ResolveDirectory(std::string path, uint32_t mode);
   Task<Result<Fid>> CreateDirectory(const std::string& path, uint32_t mode);
@@ -64,12 +75,16 @@ class Importer {
   Network& network_;
   const ClusterConfig& config_;
   const size_t job_count_;
+  const bool reapplies_;
   bool checks_all_objects_;  // Otherwise only the first of each node.
   std::set<NodeId> checked_nodes_;
   Caller caller_;
   Client client_;
   MapClient maps_;
   std::unique_ptr<ArchiveClient> archive_;
+  LineRecords records_;
+  // The skipped lines of absent directories, by path. A directory that a new line needs gets that owner and mode.
+  std::map<std::string, pb::Import::File> absent_directories_;
   std::map<uint64_t, uint64_t> volume_sizes_;
   std::map<std::string, std::shared_ptr<Directory>> directories_;
   std::list<const ManifestBatch*> preparing_batches_;  // Those in PrepareDirectory, in the order of their lines.

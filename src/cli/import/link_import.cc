@@ -27,7 +27,8 @@ Task<Result<bool>> ImportSymbolicLink(Client& client, const Caller& caller, Fid 
     const Result<std::string> target = co_await client.ReadSymlink(caller, existing->attributes.fid());
     FIRN_CO_RETURN_IF_ERROR(target);
     if (*target != link.target) co_return MakeConflict(link);
-    if (existing->attributes.uid() != 0 || HasOwnerAndMtime(existing->attributes, link.file)) co_return false;
+    if (link.file.only_compares() || HasOwnerAndMtime(existing->attributes, link.file)) co_return false;
+    if (existing->attributes.uid() != 0) co_return MakeConflict(link);
     attributes = existing->attributes;
   }
   FIRN_CO_RETURN_IF_ERROR(attributes);

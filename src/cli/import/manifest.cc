@@ -153,11 +153,7 @@ Status ManifestReader::ParseLine(std::vector<ManifestBatch>& batches) {
     pb::Import::File directory;
     FIRN_RETURN_IF_ERROR(ParseAttributes(S_IFDIR, directory));
     if (fields_.size() > kChecksum) return MakeError("the path ends with /, but a directory has no checksum");
-    pb::SetAttributes& owner =
-        batches.emplace_back(ManifestBatch{.directory = path_, .first_line_number = line_number_}).owner.emplace();
-    owner.set_uid(directory.uid());
-    owner.set_gid(directory.gid());
-    owner.set_mode(directory.mode());
+    batches.push_back({.directory = path_, .owner = std::move(directory), .first_line_number = line_number_});
     return {};
   }
   const bool is_link = fields_.size() > kChecksum && (IsKeyword(fields_[kChecksum], kSymbolicLinkKeyword) ||

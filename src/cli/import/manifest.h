@@ -22,11 +22,11 @@ struct ManifestLink {
 
 // Consecutive lines of a manifest that concern one directory.
 struct ManifestBatch {
-  std::string directory;                   // From the root, without a slash at either end.
-  std::optional<pb::SetAttributes> owner;  // Set, without a FID, for a line that describes the directory itself.
-  std::optional<ManifestLink> link;        // Set for a batch of that one line.
-  pb::Import request;                      // Without a parent, and sorted by name.
-  std::vector<uint64_t> line_numbers;      // Of request.files().
+  std::string directory;                  // From the root, without a slash at either end.
+  std::optional<pb::Import::File> owner;  // Set, with only an owner and a mode, for the directory's own line.
+  std::optional<ManifestLink> link;       // Set for a batch of that one line.
+  pb::Import request;                     // Without a parent, and sorted by name.
+  std::vector<uint64_t> line_numbers;     // Of request.files().
   uint64_t first_line_number = 0;
 };
 

@@ -5,6 +5,7 @@
 #include "cluster/placement.h"
 #include "meta/coordinator/claim_service.h"
 #include "meta/coordinator/file_status.h"
+#include "meta/coordinator/imported_line_service.h"
 #include "meta/coordinator/object_descriptions.h"
 #include "meta/coordinator/object_service.h"
 #include "meta/coordinator/purger.h"
@@ -71,6 +72,7 @@ class ShardCoordinator final : public Coordinator {
   auto Handle(NodeId, pb::DescribeObjectsRequest& request) { return DescribeObjects(context_, request); }
   auto Handle(NodeId, pb::SearchDirectoryRequest& request) { return SearchDirectory(context_, request); }
   auto Handle(NodeId, pb::ReportLostChunksRequest& request) { return objects_.ReportLostChunks(request); }
+  LeaderContext& GetContext() { return context_; }
 
   Task<Result<pb::ListActionsResponse>> Handle(NodeId, pb::ListActionsRequest& request) {
     if (!claims_.IsIndexComplete()) co_return Status(pb::UNAVAILABLE, "the leader is still loading its queue");
@@ -135,6 +137,13 @@ void RegisterMethods(LeaderDispatcher<Coordinator>& dispatcher) {
                    methods::kListObjects, methods::kCheckObjects, methods::kRelocateObjects, methods::kReportLostChunks,
                    methods::kReportSpace, methods::kReportCapacity, methods::kGetHsmStatus, methods::kListActions,
                    methods::kDescribeObjects, methods::kSearchDirectory);
+  // These two have the same type of request.
+  dispatcher.Register(methods::kFindImportedLines, [](Coordinator& coordinator, const CallContext&, auto& request) {
+    return FindImportedLines(static_cast<ShardCoordinator&>(coordinator).GetContext(), request);
+  });
+  dispatcher.Register(methods::kRecordImportedLines, [](Coordinator& coordinator, const CallContext&, auto& request) {
+    return RecordImportedLines(static_cast<ShardCoordinator&>(coordinator).GetContext(), request);
+  });
 }
 
 }  // namespace firn::meta::hsm

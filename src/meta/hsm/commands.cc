@@ -5,6 +5,7 @@
 #include "meta/hsm/transitions.h"
 #include "meta/state/archive_state.h"
 #include "meta/state/extent_store.h"
+#include "meta/state/imported_lines.h"
 #include "meta/state/policy_index.h"
 
 namespace firn::meta::hsm {
@@ -97,6 +98,8 @@ void ApplyCommand(ShardState& state, const pb::HsmCommand& command, pb::HsmResul
   for (const auto& relocation : command.relocate().relocations()) ApplyRelocation(state, relocation);
   for (const auto& item : command.release_lost_files().items()) ApplyLostChunk(state, item);
   for (const auto& object : command.forget_objects().objects()) ForgetObject(state, object);
+  for (const uint64_t line_hash : command.record_imported_lines().line_hashes())
+    RecordImportedLine(state, command.record_imported_lines().directory_hash(), line_hash);
   if (command.has_advance_purge_clock_ns()) {
     state.mutable_uncounted_header().set_purge_clock_ns(state.header().purge_clock_ns() +
                                                         command.advance_purge_clock_ns());

@@ -1,0 +1,30 @@
+# Repeated imports
+
+**Problem.** The only sign that a line had been imported was its path. Once a user had removed or renamed the file, a
+repeated import created it again, and it always reset the directories. Once a file without a checksum had been archived
+again, nothing showed from which location it had come, so a corrected line passed for the imported one.
+
+The options were compared on paper.
+
+| Option | Result |
+| --- | --- |
+| The deletion records of `firn undelete` | Rejected. They expire, and a rename leaves none. |
+| A tombstone when an imported name goes | Rejected. It puts a write into `unlink` and `rename`, needs a flag that outlasts each archive, and is keyed by a directory that may go too. |
+| A record for each manifest or batch | Rejected. One corrected line, a split manifest or `--skip-lines` changes the hash, and the other lines would be applied again. |
+| A file beside the manifest | Rejected. Pipes have none, and it would not follow a restore of the metadata. |
+| A record for each line, keyed by its path | Chosen. |
+
+The key is the hash of the directory's path and the hash of the line without its atime. It is on the shard on which an
+import creates that directory. The command reads a batch's records before it creates any directory, so a removed tree
+stays removed. A corrected line has another hash, so "remove the file and import the line again" works as before.
+
+The entry that creates a file also writes its record. That is the shard that is read unless the directory is split or
+existed before; the command then writes the record there afterwards, and the file's shard still refuses a second
+creation. The records of directories and links are written just after their creation. So an import that is killed
+between the two can apply those few lines once more.
+
+The same line is sometimes meant to be imported again, for example after a trial import and `rm -r`. The summary
+therefore counts the skipped lines and names `--reapply`.
+
+The comparison of locations, owners and modes is the command's own, so it works at each feature level. Without a record
+it reports a conflict whenever it cannot show that the file is that of the line.
