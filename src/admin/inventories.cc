@@ -4,6 +4,7 @@
 #include "admin/storage_check.h"
 #include "archive/archive_methods.h"
 #include "archive/imported_volume.h"
+#include "archive/redundancy.h"
 #include "cluster/chunk_placement.h"
 #include "cluster/cluster_map.h"
 #include "cluster/meta_methods.h"
@@ -30,6 +31,18 @@ Result<std::vector<pb::Verdict>> ExtractVerdicts(const Result<Response>& respons
   std::vector<pb::Verdict> verdicts;
   for (int verdict : response->verdicts()) verdicts.push_back(static_cast<pb::Verdict>(verdict));
   return verdicts;
+}
+
+std::string_view DescribeFault(RedundancyFault fault) {
+  switch (fault) {
+    case RedundancyFault::kNone:
+      return {};
+    case RedundancyFault::kSingleCopy:
+      return "has only one copy";
+    case RedundancyFault::kSharedDomain:
+      return "has both copies in one failure domain";
+  }
+  return {};
 }
 
 class ChunkInventory : public Inventory {
@@ -100,6 +113,7 @@ class ObjectInventory : public Inventory {
       for (const pb::ArchiveLocation& location : object.locations()) {
         if (!IsSyntheticVolume(location.volume())) item.nodes.push_back(location.node());
       }
+      item.redundancy_fault = DescribeFault(FindRedundancyFault(context_.GetMap(), object));
       page.items.push_back(std::move(item));
     }
     co_return page;

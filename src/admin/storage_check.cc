@@ -124,6 +124,11 @@ class ShardComparison {
   }
 
   Task<Status> MatchItem(const StorageItem& item) {
+    if (!item.redundancy_fault.empty()) {
+      ++counts_.missing;
+      context_.AddDetail(fmt::format("{} {}", inventory_.FormatId(item.id), item.redundancy_fault),
+                         std::get<0>(item.id));
+    }
     bool has_intact_copy = false;
     for (NodeState& node : nodes_) {
       FIRN_CO_RETURN_IF_ERROR(co_await SkipUnreferenced(node, item.id));

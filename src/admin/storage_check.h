@@ -18,6 +18,7 @@ struct StorageItem {
   ItemId id;
   std::pair<uint64_t, uint64_t> size_and_checksum;  // Zero where the shard does not know them.
   std::vector<NodeId> nodes;                        // Of a referenced item: those that must store it.
+  std::string_view redundancy_fault;  // Of a referenced item: how `nodes` fall short. Empty if they do not.
   bool is_bad = false;
   bool is_quarantined = false;  // Of a stored item.
 };

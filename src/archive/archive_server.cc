@@ -120,7 +120,8 @@ class ArchiveServer final : public Service {
     FIRN_CO_RETURN_IF_ERROR(response);
     for (int index = 0; index < request.objects_size(); ++index) {
       sole_copies_.CheckObject(request.objects(index));
-      if (response->results(index).code() != pb::OK) repairer_.CheckObject(request.objects(index));
+      if (request.retires_imports() ? repairer_.HasCapacity() : response->results(index).code() != pb::OK)
+        repairer_.CheckObject(request.objects(index), request.retires_imports());
     }
     co_return response;
   }

@@ -134,7 +134,8 @@ std::vector<CatalogEntry> Catalog::ListVolumeCopies(VolumeId volume, const std::
 void Catalog::PutCopies(const std::vector<CatalogEntry>& copies) {
   Update update;
   for (const auto& [id, record] : copies) {
-    RemoveCopy(update, id);
+    const VolumeId source = RemoveCopy(update, id);
+    if (source != 0 && source != record.volume() && move_observer_) move_observer_(source);
     pb::VolumeRecord& volume = EditVolume(update, record.volume());
     CountCopy(volume, record, 1);
     AddToDigest(EditDigest(update, id.fid), id, record, 1);
@@ -144,6 +145,12 @@ void Catalog::PutCopies(const std::vector<CatalogEntry>& copies) {
     update.batch.Put(MakeObjectKey(kCopyPrefix, id), record.SerializeAsString());
     update.batch.Put(MakePositionKey(id, record), MakeObjectKey(kCopyPrefix, id));
   }
+  Commit(std::move(update));
+}
+
+void Catalog::ForgetCopy(const ObjectId& id) {
+  Update update;
+  RemoveCopy(update, id);
   Commit(std::move(update));
 }
 
@@ -296,6 +303,12 @@ void Catalog::SetBackendFingerprint(uint64_t fingerprint) {
   Commit({});
 }
 
+void Catalog::SetHasVolumeIdentity(bool has_volume_identity) {
+  if (summary_.has_volume_identity() == has_volume_identity) return;
+  summary_.set_has_volume_identity(has_volume_identity);
+  Commit({});
+}
+
 void Catalog::SetLedgerEnd(uint64_t entry_count, VolumeId last_block) {
   summary_.set_ledger_entry_count(entry_count);
   summary_.set_last_ledger_block(last_block);
@@ -404,15 +417,16 @@ CatalogDigest& Catalog::EditDigest(Update& update, Fid fid) const {
   return entry->second;
 }
 
-void Catalog::RemoveCopy(Update& update, const ObjectId& id) {
+VolumeId Catalog::RemoveCopy(Update& update, const ObjectId& id) {
   const std::optional<pb::CopyRecord> record = FindCopy(id);
-  if (!record) return;
+  if (!record) return 0;
   CountCopy(EditVolume(update, record->volume()), *record, -1);
   AddToDigest(EditDigest(update, id.fid), id, *record, -1);
   summary_.set_copy_count(summary_.copy_count() - 1);
   summary_.set_bytes_stored(summary_.bytes_stored() - record->size());
   update.batch.Delete(MakeObjectKey(kCopyPrefix, id));
   update.batch.Delete(MakePositionKey(id, *record));
+  return record->volume();
 }
 
 void Catalog::Commit(Update update) {

@@ -51,6 +51,11 @@ class Catalog {
   // Adds or replaces the copies, whose ids must be distinct.
   void PutCopies(const std::vector<CatalogEntry>& copies);
 
+  // Removes the copy without a tombstone.
+  void ForgetCopy(const ObjectId& id);
+  // `observer` is called, before the change, with the former volume of each copy that PutCopies puts into another.
+  void SetMoveObserver(Function<void(VolumeId source)> observer) { move_observer_ = std::move(observer); }
+
   // Every change of a copy changes its digest. But a program from before kInventoryIndexesLevel does not do that, so a
   // shard's digests are valid only once they have been recomputed at that level.
   bool HasDigests(ShardId shard) const;
@@ -89,6 +94,7 @@ class Catalog {
   // Whether a back end holds a volume with copies.
   bool HasStoredVolumes() const;
   void SetBackendFingerprint(uint64_t fingerprint);
+  void SetHasVolumeIdentity(bool has_volume_identity);
   void SetLedgerEnd(uint64_t entry_count, VolumeId last_block);
   // Call it in ascending order of `begin`.
   void AddUnidentifiedRange(VolumeId volume, uint64_t begin, uint64_t end);
@@ -117,11 +123,13 @@ class Catalog {
   void CountVolume(VolumeId volume, const pb::VolumeRecord& record, int64_t sign);
   pb::VolumeRecord& EditVolume(Update& update, VolumeId volume);
   CatalogDigest& EditDigest(Update& update, Fid fid) const;
-  void RemoveCopy(Update& update, const ObjectId& id);
+  // Returns the copy's volume, or 0 if it is unknown.
+  VolumeId RemoveCopy(Update& update, const ObjectId& id);
   void Commit(Update update);
 
   std::unique_ptr<KeyValueStore> store_;
   pb::CatalogRecord summary_;
+  Function<void(VolumeId)> move_observer_;
   uint64_t change_count_ = 1;  // An earlier process may have left unsynced changes.
   uint64_t synced_change_count_ = 0;
 };

@@ -23,13 +23,14 @@ CopyRepairer::CopyRepairer(VolumeStore& store, ShardRouter& router, CopyTransfer
   tasks_.Spawn(RunRepairs());
 }
 
-void CopyRepairer::CheckObject(const pb::ArchiveObject& object) {
+void CopyRepairer::CheckObject(const pb::ArchiveObject& object, bool retires_imports) {
   sole_copies_.CheckObject(object);
   if (!store_.GetRecovery().GetListingError().ok()) return;  // The first inventory comparison follows the listing.
   const auto location = std::ranges::find(object.locations(), node_, &pb::ArchiveLocation::node);
   if (location == object.locations().end()) {
-    if (const std::optional<NodeId> replaced_node = FindReplacedNode(router_.GetMap(), object, node_, full_nodes_)) {
-      takeovers_[ObjectId::FromProto(object.id())] = {*replaced_node, object};
+    store_.AdoptCopy(object);
+    if (const auto replaced_node = FindReplacedNode(router_.GetMap(), object, node_, full_nodes_, retires_imports)) {
+      takeovers_[ObjectId::FromProto(object.id())] = {*replaced_node, object, retires_imports};
       if (*replaced_node != 0 && object.locations_size() == 1) sole_copies_.AddCopy(object.id().fid());
       Schedule(ObjectId::FromProto(object.id()), object.size(), object.checksum());
     }
@@ -70,12 +71,14 @@ Task<> CopyRepairer::RefreshFullNodes() {
 
 bool CopyRepairer::IsTakenOverElsewhere(const ObjectId& id) const {
   const auto takeover = takeovers_.find(id);
-  return takeover != takeovers_.end() &&
-         !FindReplacedNode(router_.GetMap(), takeover->second.object, node_, full_nodes_);
+  return takeover != takeovers_.end() && !FindReplacedNode(router_.GetMap(), takeover->second.object, node_,
+                                                           full_nodes_, takeover->second.retires_imports);
 }
 
+bool CopyRepairer::HasCapacity() const { return objects_.size() < kMaxQueuedRepairs; }
+
 Task<> CopyRepairer::WaitForCapacity() {
-  while (objects_.size() >= kMaxQueuedRepairs) co_await Sleep(kGatherDelay);
+  while (!HasCapacity()) co_await Sleep(kGatherDelay);
 }
 
 void CopyRepairer::DropRepair(const ObjectId& id) {
@@ -200,11 +203,45 @@ Task<> CopyRepairer::SalvageCopies(CopySources sources) {
   tasks_.Spawn(FinishRepairs(std::move(ids)));
 }
 
+// This node's copy may be an old one whose store is gone. And a copy that its node still confirms is not given up while
+// the remaining one is in doubt. The confirmation starts the rebuild of that one.
+Task<std::map<ObjectId, NodeId>> CopyRepairer::ConfirmReplacements(const std::vector<ObjectId>& ids) {
+  std::map<ObjectId, Takeover> takeovers;
+  CopyTransfer::ObjectsByNode own_objects;
+  CopyTransfer::ObjectsByNode remaining_objects;
+  for (const ObjectId& id : ids) {
+    const auto takeover = takeovers_.find(id);
+    if (takeover == takeovers_.end() || takeover->second.replaced_node == 0 || NeedsRebuild(id)) continue;
+    const auto& [replaced_node, object, retires_imports] = takeovers.insert(*takeover).first->second;
+    own_objects[node_].push_back(object);
+    for (const pb::ArchiveLocation& location : object.locations()) {
+      if (location.node() != replaced_node && Contains(router_.GetMap().archive_nodes(), location.node()))
+        remaining_objects[location.node()].push_back(object);
+    }
+  }
+  std::set<ObjectId> deferred_ids = co_await transfer_.FindUnconfirmedCopies(std::move(own_objects));
+  std::set<ObjectId> doubtful_ids = co_await transfer_.FindUnconfirmedCopies(std::move(remaining_objects));
+  CopyTransfer::ObjectsByNode replaced_objects;
+  for (const ObjectId& id : doubtful_ids)
+    replaced_objects[takeovers.at(id).replaced_node].push_back(takeovers.at(id).object);
+  for (const ObjectId& id : co_await transfer_.FindUnconfirmedCopies(std::move(replaced_objects)))
+    doubtful_ids.erase(id);
+  deferred_ids.merge(doubtful_ids);
+  std::map<ObjectId, NodeId> replacements;
+  for (const auto& [id, takeover] : takeovers) {
+    if (!deferred_ids.contains(id)) replacements[id] = takeover.replaced_node;
+  }
+  co_return replacements;
+}
+
 // Reports the locations of those of `ids` that are intact, and queues the others again.
 Task<> CopyRepairer::FinishRepairs(std::vector<ObjectId> ids) {
+  const std::map<ObjectId, NodeId> replacements = co_await ConfirmReplacements(ids);
   std::vector<MovedCopy> moved_copies;
   for (const ObjectId& id : ids) {
-    if (NeedsRebuild(id) && !IsTakenOverElsewhere(id)) {
+    const bool is_deferred = takeovers_.contains(id) && takeovers_.at(id).replaced_node != 0 &&
+                             !replacements.contains(id) && store_.GetCatalog().FindCopy(id);
+    if ((NeedsRebuild(id) || is_deferred) && !IsTakenOverElsewhere(id)) {
       // Those whose source is down must leave capacity for the others.
       if (queue_.GetSize() < kMaxQueuedRepairs / 2) {
         queue_.Schedule(id, GetNow() + kRepairRetryDelay);
@@ -214,8 +251,8 @@ Task<> CopyRepairer::FinishRepairs(std::vector<ObjectId> ids) {
       continue;
     }
     objects_.erase(id);
-    const auto takeover = takeovers_.extract(id);
-    moved_copies.push_back({id, takeover ? takeover.mapped().replaced_node : 0});
+    takeovers_.erase(id);
+    moved_copies.push_back({id, replacements.contains(id) ? replacements.at(id) : 0});
   }
   co_await transfer_.ReportLocations(std::move(moved_copies));
 }

@@ -20,15 +20,16 @@ class CopyRepairer {
   CopyRepairer(VolumeStore& store, ShardRouter& router, CopyTransfer& transfer, SoleCopyTracker& sole_copies);
 
   // Makes sure that this node has an intact copy of `object`, at the location that `object` gives for this node.
-  // Without such a location, does nothing unless this node must take over the copy of one that has left, or
-  // add the second one. Tells `sole_copies` if this node has or will have the only copy.
-  void CheckObject(const pb::ArchiveObject& object);
+  // Without such a location, does nothing unless FindReplacedNode selects this node. Tells `sole_copies` if this node
+  // has or will have the only copy.
+  void CheckObject(const pb::ArchiveObject& object, bool retires_imports = false);
   void RepairBadCopy(const CatalogEntry& copy);
 
   // Asks the archive nodes in use, this one too, whether they have space to take over copies.
   Task<> RefreshFullNodes();
 
   // Backpressure for callers that check many objects.
+  bool HasCapacity() const;
   Task<> WaitForCapacity();
 
   // Failed repairs are retried only while they fill at most half of the queue. The others need another CheckObject.
@@ -46,6 +47,7 @@ class CopyRepairer {
   struct Takeover {
     NodeId replaced_node;
     pb::ArchiveObject object;  // A peer needs the locations to find an imported copy.
+    bool retires_imports;
   };
 
   void Schedule(const ObjectId& id, uint64_t size, uint64_t checksum);
@@ -57,6 +59,8 @@ class CopyRepairer {
   pb::ArchiveObject DescribeObject(const ObjectId& id) const;
   Task<> RebuildVolume(NodeId peer, VolumeId volume, std::vector<CopyToRead> copies);
   Task<> SalvageCopies(CopySources sources);
+  // Those takeovers among `ids` that may replace their node's location now, each with that node.
+  Task<std::map<ObjectId, NodeId>> ConfirmReplacements(const std::vector<ObjectId>& ids);
   Task<> FinishRepairs(std::vector<ObjectId> ids);
 
   const NodeId node_;

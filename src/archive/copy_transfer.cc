@@ -1,7 +1,9 @@
 #include "archive/copy_transfer.h"
 
 #include <algorithm>
+#include <tuple>
 
+#include "archive/archive_methods.h"
 #include "archive/copy_descriptor.h"
 #include "archive/name_search.h"
 #include "cluster/drained_nodes.h"
@@ -85,7 +87,8 @@ Task<Status> PipeCopies(std::unique_ptr<VolumeReader> reader, AppendSession& ses
 
 CopyTransfer::CopyTransfer(Network& network, const ClusterConfig& config, VolumeStore& store, DrivePool& drives,
                            ShardRouter& router)
-    : config_(config),
+    : network_(network),
+      config_(config),
       node_(store.GetNode()),
       store_(store),
       drives_(drives),
@@ -115,6 +118,27 @@ Task<CopySources> CopyTransfer::FindSources(std::vector<NodeId> nodes, std::vect
     for (auto& [source, copies] : *volumes) std::ranges::sort(copies, {}, &CopyToRead::offset);
   }
   co_return sources;
+}
+
+Task<std::set<ObjectId>> CopyTransfer::FindUnconfirmedCopies(ObjectsByNode objects) {
+  std::set<ObjectId> ids;
+  for (auto& [node, node_objects] : objects) {
+    const CopySources sources = co_await FindSources(std::vector(1, node), std::move(node_objects));
+    ids.insert(sources.missing_ids.begin(), sources.missing_ids.end());
+  }
+  co_return ids;
+}
+
+Task<> CopyTransfer::RequestRedundancy(std::vector<pb::ArchiveObject> objects) {
+  if (objects.empty()) co_return;
+  pb::ConfirmCopiesRequest request;
+  request.set_retires_imports(true);
+  request.mutable_objects()->Add(objects.begin(), objects.end());
+  const SharedMap map = router_.GetMapClient().GetSharedMap();
+  for (const NodeId node : map->archive_nodes()) {
+    if (node != node_)
+      std::ignore = co_await CallNode(network_, {node}, methods::kConfirmCopies, request, kPeerTimeout);
+  }
 }
 
 Task<> CopyTransfer::QueryNode(NodeId node, std::vector<pb::ArchiveObject>& objects, CopySources& sources) {

@@ -44,6 +44,8 @@ struct MovedCopy {
 // Writes new copies on this node from intact ones on any archive node, for repairs and repacks.
 class CopyTransfer {
  public:
+  using ObjectsByNode = std::map<NodeId, std::vector<pb::ArchiveObject>>;
+
   CopyTransfer(Network& network, const ClusterConfig& config, VolumeStore& store, DrivePool& drives,
                ShardRouter& router);
 
@@ -53,6 +55,12 @@ class CopyTransfer {
 
   // Takes each of `objects` from the first of `nodes` that confirms its copy.
   Task<CopySources> FindSources(std::vector<NodeId> nodes, std::vector<pb::ArchiveObject> objects);
+
+  // Those of `objects` whose node does not confirm its copy now.
+  Task<std::set<ObjectId>> FindUnconfirmedCopies(ObjectsByNode objects);
+  // Asks the other nodes in use to give `objects` their full redundancy, because an imported location is being retired.
+  // Does not wait for the copies, and a request may be lost.
+  Task<> RequestRedundancy(std::vector<pb::ArchiveObject> objects);
 
   // Each batch takes a few seconds, or is one larger copy. A `byte_limit` other than 0 can make them smaller.
   std::vector<std::span<const CopyToRead>> SplitIntoBatches(std::span<const CopyToRead> copies,
@@ -72,6 +80,7 @@ class CopyTransfer {
   Task<> QueryNode(NodeId node, std::vector<pb::ArchiveObject>& objects, CopySources& sources);
   Task<Status> AcquireWriter(std::optional<LocalDriveLease>& lease, const TransferOptions& options);
 
+  Network& network_;
   const ClusterConfig& config_;
   const NodeId node_;
   VolumeStore& store_;

@@ -1,6 +1,8 @@
 #include "archive/evacuation.h"
 
+#include "archive/imported_volume.h"
 #include "archive/object_scan.h"
+#include "archive/redundancy.h"
 #include "common/checksum.h"
 #include "common/coding.h"
 
@@ -16,8 +18,7 @@ constexpr int kMaxSampleSize = 10;
 }  // namespace
 
 std::optional<NodeId> FindReplacedNode(const pb::ClusterMap& map, const pb::ArchiveObject& object, NodeId node,
-                                       const std::set<NodeId>& full_nodes) {
-  if (map.archive_placement_version() == 0) return std::nullopt;
+                                       const std::set<NodeId>& full_nodes, bool retires_imports) {
   std::vector<NodeId> candidates(map.archive_nodes().begin(), map.archive_nodes().end());
   std::vector<NodeId> holders;
   for (const pb::ArchiveLocation& location : object.locations()) {
@@ -31,10 +32,17 @@ std::optional<NodeId> FindReplacedNode(const pb::ClusterMap& map, const pb::Arch
                         ComputeHash(volume, other));
     });
   };
-  // It was archived while the cluster had one archive node. An import gets its second copy at its first restore.
-  if (object.locations_size() == 1 && object.id().action_id() != 0 && !holders.empty() && !candidates.empty()) {
-    return choose_target(object.locations(0)) == node ? std::optional<NodeId>(0) : std::nullopt;
+  const RedundancyFault fault = FindRedundancyFault(map, object, retires_imports);
+  if (fault == RedundancyFault::kSharedDomain) {
+    // An imported location stays if possible, because its bytes are the original.
+    const pb::ArchiveLocation& location = object.locations(IsImportedVolume(object.locations(0).volume()) ? 1 : 0);
+    return choose_target(location) == node ? std::optional(location.node()) : std::nullopt;
   }
+  // The initial map may lack nodes that were added later.
+  if (fault == RedundancyFault::kNone && map.archive_placement_version() == 0) return std::nullopt;
+  const bool is_sole_copy_leaving = object.locations_size() == 1 && holders.empty() && candidates.size() > 1;
+  if (fault == RedundancyFault::kSingleCopy || is_sole_copy_leaving)
+    return choose_target(object.locations(0)) == node ? std::optional<NodeId>(0) : std::nullopt;
   for (const pb::ArchiveLocation& location : object.locations()) {
     if (Contains(map.archive_nodes(), location.node()) || candidates.empty()) continue;
     const NodeId target = choose_target(location);
@@ -112,7 +120,7 @@ Task<bool> Evacuator::EvacuateShard(ShardId shard, Pass& pass) {
   co_await ScanObjects(router_, shard, [&](const pb::ListObjectsResponse& page) {
     for (const pb::ArchiveObject& object : page.objects()) {
       if (std::ranges::all_of(object.locations(), is_in_use, &pb::ArchiveLocation::node)) {
-        // Its only copy has just been moved, or the leaving node was to add the second.
+        // The leaving node may have been the one to add its second copy.
         if (object.locations_size() == 1) repairer_.CheckObject(object);
         continue;
       }

@@ -8,11 +8,12 @@
 // How the archive nodes in use take over the copies of nodes that have left.
 namespace firn {
 
-// The node whose copy of `object` `node` must take over, or 0 if it must add a second copy. All nodes with the same map
-// and `full_nodes` agree. They prefer another failure domain than that of the other copy, then a node with space, and
-// keep a volume together.
+// The node whose copy of `object` `node` must take over, because it leaves or shares its failure domain with the other
+// copy, or 0 if `node` must add a second copy. An only copy is replaced after that addition. All nodes with the same
+// map and `full_nodes` agree. They prefer another failure domain than that of the other copy, then a node with space,
+// and keep a volume together. `retires_imports` is as in FindRedundancyFault.
 std::optional<NodeId> FindReplacedNode(const pb::ClusterMap& map, const pb::ArchiveObject& object, NodeId node,
-                                       const std::set<NodeId>& full_nodes);
+                                       const std::set<NodeId>& full_nodes, bool retires_imports = false);
 
 // While the map has leaving archive nodes, lists the objects of all shards and has `repairer` rebuild this node's
 // share, until no inode names a copy on a node that is not in use.

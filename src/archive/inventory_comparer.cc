@@ -12,6 +12,22 @@ constexpr int64_t kMigratedRecordsPerSecond = 500'000;
 constexpr Duration kMinVerificationPause = 6h;
 constexpr int kVerificationPauseFactor = 10;  // As a multiple of the last pass's duration.
 
+// Whether an object of `digest` may have a RedundancyFault that `node` can repair, other than one that unpaired_count
+// shows. A digest tells neither imported locations from own ones, nor which holders have the same objects.
+bool MayLackRedundancy(const pb::ClusterMap& map, const pb::RangeDigest& digest, NodeId node) {
+  if (!Contains(map.archive_nodes(), node)) return false;
+  std::vector<NodeId> holders;
+  for (const pb::RangeDigest::Holder& holder : digest.holders()) {
+    if (holder.node() == node || !Contains(map.archive_nodes(), holder.node())) continue;
+    // Without a sum, all its copies are synthetic ones.
+    if (holder.sum() != 0 && holder.sole_count() > holder.unpaired_count()) return true;
+    if (CountDomainConflicts(map, holder.node(), holders) > 0 && CountDomainConflicts(map, node, {holder.node()}) == 0)
+      return true;
+    holders.push_back(holder.node());
+  }
+  return false;
+}
+
 }  // namespace
 
 InventoryComparer::InventoryComparer(VolumeStore& store, ShardRouter& router, HistoryTracker& history,
@@ -26,6 +42,7 @@ InventoryComparer::InventoryComparer(VolumeStore& store, ShardRouter& router, Hi
       watcher_(watcher),
       migration_pacer_(kMigratedRecordsPerSecond) {
   tasks_.Spawn(RunVerification());
+  tasks_.Spawn(RunRedundancyChecks());
 }
 
 Task<Status> InventoryComparer::CompareShard(ShardId shard) {
@@ -77,6 +94,8 @@ Task<Status> InventoryComparer::CompareDigests(ShardId shard, pb::ListDigestsRes
       // One sole copy is enough for `safe-to-stop`, and an import can have a billion.
       if (check.finds_missing || (check.has_sole_copy && !sole_copies_.HasAnySince(shard, start_time)))
         co_await FindMissingCopies(GetFirstFid(range), GetFirstFid(range + 1));
+      if (check.may_lack_redundancy && !check.finds_missing && unchecked_ranges_.insert(range).second)
+        range_added_.NotifyAll();
     }
     if (end == shard_end) co_return status;
     request.set_first_range(end);
@@ -98,6 +117,7 @@ InventoryComparer::RangeCheck InventoryComparer::PlanRangeCheck(const pb::RangeD
       check.finds_missing |= holder.unpaired_count() > 0 || !Contains(map.archive_nodes(), holder.node());
     }
   }
+  check.may_lack_redundancy = MayLackRedundancy(map, digest, store_.GetNode());
   const bool differs = expected_sum != own_digest.sum;
   check.checks_stored = differs || own_digest.synthetic_count > 0;
   check.finds_missing |= differs;
@@ -176,6 +196,20 @@ Task<uint64_t> InventoryComparer::RecomputeDigests(ShardId shard, ScanPacer& pac
     co_await Sleep(0s);
   }
   co_return changed_count;
+}
+
+// Not a part of the comparison, because most of these ranges have no fault and an import can have a billion objects.
+Task<> InventoryComparer::RunRedundancyChecks() {
+  while (true) {
+    while (unchecked_ranges_.empty()) co_await range_added_.Wait();
+    const TimePoint start_time = GetNow();
+    const uint64_t previous_count = record_count_;
+    for (const uint64_t range : std::exchange(unchecked_ranges_, {}))
+      co_await FindMissingCopies(GetFirstFid(range), GetFirstFid(range + 1));
+    // By the records and not by the duration, which includes the outages of shards.
+    const auto record_count = static_cast<int64_t>(record_count_ - previous_count);
+    co_await SleepUntil(start_time + Duration(1s) / kScannedRecordsPerSecond * record_count * kVerificationPauseFactor);
+  }
 }
 
 // Equal digests would hide the records that a damaged catalog has lost. This reads all of them, without a shard.

@@ -38,6 +38,7 @@ class InventoryComparer {
     bool checks_stored = false;
     bool finds_missing = false;
     bool has_sole_copy = false;
+    bool may_lack_redundancy = false;
   };
 
   Task<Status> CompareDigests(ShardId shard, pb::ListDigestsResponse page);
@@ -50,6 +51,7 @@ class InventoryComparer {
 
   // Computes the digests of `shard` from the catalog's records. Returns how many have changed.
   Task<uint64_t> RecomputeDigests(ShardId shard, ScanPacer& pacer);
+  Task<> RunRedundancyChecks();
   Task<> RunVerification();
 
   VolumeStore& store_;
@@ -60,6 +62,8 @@ class InventoryComparer {
   SoleCopyTracker& sole_copies_;
   VolumeWatcher& watcher_;
   std::set<ShardId> corrected_shards_;
+  std::set<uint64_t> unchecked_ranges_;  // For RunRedundancyChecks.
+  Notifier range_added_;
   bool has_checked_volumes_ = false;
   uint64_t record_count_ = 0;
   ScanPacer pacer_{kScannedRecordsPerSecond};

@@ -142,6 +142,12 @@ class VolumeDevice {
   // Of an online site volume: XXH3-64 of the bytes that have matched the manifest.
   virtual std::optional<uint64_t> FindVerifiedChecksum(VolumeId /*volume*/) { return std::nullopt; }
 
+  // Those whose copies must be read now, because a download contradicts the catalog: it differs from the upload, so
+  // that ConfirmVolumes refuses the volume, or it matches although copies are marked as bad.
+  virtual std::set<VolumeId> ListUnverifiedVolumes() const { return {}; }
+  // Call it once each copy of `volume` has been read, and marked if it is bad.
+  virtual void RecordVerification(VolumeId /*volume*/) {}
+
   // False for an empty volume while it is being uploaded, or while the copies that it has given away are only spooled.
   virtual bool MayRemove(VolumeId /*volume*/) { return true; }
 

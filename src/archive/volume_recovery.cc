@@ -119,7 +119,16 @@ void VolumeRecovery::RecoverCopy(const CatalogEntry& copy, bool follows_damage) 
   const bool replaces_doubtful_copy = doubtful_ids_.erase(copy.id) > 0;
   if (existing && !HaveSameContent(*existing, copy.record) && !replaces_doubtful_copy) return;
   if (follows_damage && (!existing || replaces_doubtful_copy)) doubtful_ids_.insert(copy.id);
+  if (existing && !existing->is_bad() && existing->volume() != copy.record.volume() &&
+      catalog_.FindVolume(existing->volume())->has_stored())
+    ResumeRepack(existing->volume());
   catalog_.PutCopies({copy});
+}
+
+// The catalog has lost the repack's reason, without which `volume` would be removed before the upload of its copies.
+void VolumeRecovery::ResumeRepack(VolumeId volume) {
+  if (catalog_.FindVolume(volume).value_or(pb::VolumeRecord()).repack_reason() == pb::REPACK_NONE)
+    catalog_.SetRepackReason(volume, pb::REPACK_SPARSE);
 }
 
 // An index is not verified against its volume, so of two copies of an object the one that was written later stays.
@@ -133,6 +142,7 @@ void VolumeRecovery::RecoverIndexedCopies(std::vector<CatalogEntry> copies, Wall
     // An old catalog may name a volume that a repack has erased since.
     if (!device_.HasVolume(existing->volume())) return false;
     const pb::VolumeRecord volume = *catalog_.FindVolume(existing->volume());
+    if (!volume.has_stored() && !IsImportedVolume(existing->volume())) ResumeRepack(copy.record.volume());
     return !volume.has_stored() || volume.stored().upload_time() > upload_time;
   });
   catalog_.PutCopies(copies);

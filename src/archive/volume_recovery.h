@@ -47,6 +47,8 @@ class VolumeRecovery {
   Task<Status> ScanVolume(VolumeId volume);
   void RecoverIndexedCopies(std::vector<CatalogEntry> copies, WallTime upload_time);
   void RecoverCopy(const CatalogEntry& copy, bool follows_damage);
+  // For a stored volume with a copy that a spooled one has taken.
+  void ResumeRepack(VolumeId volume);
 
   Catalog& catalog_;
   VolumeDevice& device_;

@@ -7,7 +7,9 @@
 #include <spdlog/spdlog.h>
 
 #include "archive/archive_methods.h"
+#include "archive/object_lookup.h"
 #include "archive/object_scan.h"
+#include "archive/redundancy.h"
 #include "cluster/placement.h"
 #include "common/retry_delays.h"
 
@@ -227,7 +229,10 @@ std::vector<VolumeId> VolumeRepacker::PlanRound() {
     const auto failure = failures_.find(volume);
     if (failure != failures_.end() && GetNow() < failure->second.retry_time) continue;
     const pb::VolumeRecord record = *catalog_.FindVolume(volume);
-    if (record.copy_count() == 0 && scanned_imports_.erase(volume) > 0) catalog_.RemoveVolume(volume);
+    if (record.copy_count() == 0 && scanned_imports_.contains(volume) && store_.GetDevice().MayRemove(volume)) {
+      scanned_imports_.erase(volume);
+      catalog_.RemoveVolume(volume);
+    }
     if (const Status error = store_.GetReclamationError(volume); !error.ok()) {
       failures_[volume] = {error, GetNow() + kRepairRetryDelay};
     }
@@ -251,7 +256,7 @@ void VolumeRepacker::RecordResult(VolumeId volume, const Status& status) {
   failures_[volume] = {status, GetNow() + kFailureRetryDelay};
 }
 
-// Fails with CORRUPTED only after it has moved the other copies.
+// Fails with CORRUPTED, or with NOT_ARCHIVED while copies wait for another node's, only after it has moved the others.
 Task<Status> VolumeRepacker::MoveVolume(VolumeId volume) {
   const Result<DiskSpace> space = co_await store_.GetDevice().GetRepackingSpace();
   FIRN_CO_RETURN_IF_ERROR(space);
@@ -267,9 +272,41 @@ Task<Status> VolumeRepacker::MoveVolume(VolumeId volume) {
     if (copies.empty()) co_return result;
     cursor = copies.back();
     Status status = co_await MoveCopies(volume, std::move(copies));
-    if (!status.ok() && status.code() != pb::CORRUPTED) co_return status;
-    if (result.ok()) result = std::move(status);
+    if (!status.ok() && status.code() != pb::CORRUPTED && status.code() != pb::NOT_ARCHIVED) co_return status;
+    if (result.ok() || status.code() == pb::NOT_ARCHIVED) result = std::move(status);
   }
+}
+
+// The shard names the imported location until another node has its copy, so no crash leaves an object with less.
+Task<Result<std::set<ObjectId>>> VolumeRepacker::FindUnprotectedImports(const std::vector<CatalogEntry>& copies) {
+  std::set<ObjectId> ids;
+  for (const CatalogEntry& copy : copies) ids.insert(copy.id);
+  // A node that has just started may not know of a second archive node.
+  if (router_.GetMap().archive_nodes_size() < 2 && !co_await router_.GetMapClient().FetchLatestMap())
+    co_return Status(pb::UNAVAILABLE);
+  const auto objects = co_await FetchObjects(router_, std::exchange(ids, {}), kRequestTimeout);
+  if (!objects.ok()) co_return Status(pb::UNAVAILABLE, objects.status().ToString());
+  std::vector<pb::ArchiveObject> faulty_objects;
+  CopyTransfer::ObjectsByNode other_copies;
+  for (const auto& [id, object] : *objects) {
+    store_.AdoptCopy(object);
+    if (FindRedundancyFault(router_.GetMap(), object, /*retires_imports=*/true) != RedundancyFault::kNone) {
+      ids.insert(id);
+      faulty_objects.push_back(object);
+      continue;
+    }
+    for (const pb::ArchiveLocation& location : object.locations()) {
+      // An evacuation has yet to move such a location.
+      if (!Contains(router_.GetMap().archive_nodes(), location.node())) {
+        ids.insert(id);
+      } else if (location.node() != store_.GetNode()) {
+        other_copies[location.node()].push_back(object);
+      }
+    }
+  }
+  co_await transfer_.RequestRedundancy(std::move(faulty_objects));
+  ids.merge(co_await transfer_.FindUnconfirmedCopies(std::move(other_copies)));
+  co_return ids;
 }
 
 Task<Status> VolumeRepacker::MoveCopies(VolumeId volume, std::vector<CatalogEntry> copies) {
@@ -279,8 +316,12 @@ Task<Status> VolumeRepacker::MoveCopies(VolumeId volume, std::vector<CatalogEntr
   };
   std::erase_if(copies,
                 [this](const CatalogEntry& copy) { return copy.record.is_bad() && repairer_.IsPending(copy.id); });
+  Result<std::set<ObjectId>> deferred_ids = std::set<ObjectId>();
+  if (IsImportedVolume(volume)) deferred_ids = co_await FindUnprotectedImports(copies);
+  FIRN_CO_RETURN_IF_ERROR(deferred_ids);
   std::vector<pb::ArchiveObject> objects;
   for (const auto& [id, record] : copies) {
+    if (deferred_ids->contains(id)) continue;
     pb::ArchiveObject& object = objects.emplace_back();
     *object.mutable_id() = id.ToProto();
     object.set_size(record.size());
@@ -318,6 +359,10 @@ Task<Status> VolumeRepacker::MoveCopies(VolumeId volume, std::vector<CatalogEntr
 
   std::erase_if(copies, [&](const CatalogEntry& copy) { return has_left(copy.id); });
   if (copies.empty()) co_return Status();
+  const auto awaits_other_node = [&](const CatalogEntry& copy) {
+    return !copy.record.is_bad() && deferred_ids->contains(copy.id);
+  };
+  if (std::ranges::any_of(copies, awaits_other_node)) co_return Status(pb::NOT_ARCHIVED);
   const auto awaits_medium = [&](const CatalogEntry& copy) {
     return !copy.record.is_bad() && sources.unconfirmed_ids.contains(copy.id);
   };

@@ -48,6 +48,9 @@ class VolumeRepacker {
   std::vector<VolumeId> PlanRound();
   void RecordResult(VolumeId volume, const Status& status);
   Task<Status> MoveVolume(VolumeId volume);
+  // Those of `copies`, which are imported ones, whose objects would lack their full redundancy after a move. Starts
+  // what they wait for.
+  Task<Result<std::set<ObjectId>>> FindUnprotectedImports(const std::vector<CatalogEntry>& copies);
   Task<Status> MoveCopies(VolumeId volume, std::vector<CatalogEntry> copies);
 
   const ClusterConfig& config_;

@@ -59,7 +59,7 @@ Task<> VolumeScrubber::RunPasses() {
         co_await WaitForIdleDrives();
         start = GetNow();
         const Status status = co_await ScrubVolume(*volume, Selection::kAllCopies, cursor);
-        if (status.ok()) RecordVerification(*volume);
+        if (status.ok()) store_.GetDevice().RecordVerification(*volume);
         // A volume whose recall never succeeds must not stop the pass.
         if (status.ok() || (status.code() == pb::UNAVAILABLE && store_.GetUnreadableVolumes().contains(*volume))) break;
         if (status.code() == pb::UNAVAILABLE) co_await Sleep(kRepairRetryDelay);
@@ -84,13 +84,6 @@ bool VolumeScrubber::IsDue(VolumeId volume) const {
   return time == 0 || (recall_interval_ > 0s && GetWallTime() - time >= recall_interval_.count());
 }
 
-void VolumeScrubber::RecordVerification(VolumeId volume) {
-  std::optional<pb::VolumeRecord> record = store_.GetCatalog().FindVolume(volume);
-  if (!record || !record->has_stored()) return;
-  record->mutable_stored()->set_verification_time(GetWallTime());
-  store_.GetCatalog().SetStoredVolume(volume, record->stored());
-}
-
 Task<> VolumeScrubber::WaitForIdleDrives() {
   const TimePoint deadline = GetNow() + std::min(kMaxIdleWait, schedule_.GetSlack(GetVolumeCount()));
   while (GetNow() < std::min(deadline, drives_.GetLastUseTime() + kRequiredIdleTime)) {
@@ -98,9 +91,20 @@ Task<> VolumeScrubber::WaitForIdleDrives() {
   }
 }
 
+Task<> VolumeScrubber::VerifyRecalledVolumes() {
+  for (const VolumeId volume : store_.GetDevice().ListUnverifiedVolumes()) {
+    std::optional<CatalogEntry> cursor;
+    Status status(pb::SESSION_EXPIRED);
+    // Any other request takes the drive away, and the verification must still end on a busy node.
+    while (status.code() == pb::SESSION_EXPIRED) status = co_await ScrubVolume(volume, Selection::kAllCopies, cursor);
+    if (status.ok()) store_.GetDevice().RecordVerification(volume);
+  }
+}
+
 Task<> VolumeScrubber::RecheckUnreadableVolumes() {
   while (true) {
     co_await Sleep(kRepairRetryDelay);
+    co_await VerifyRecalledVolumes();
     for (const auto& [volume, error_time] : std::map(store_.GetUnreadableVolumes())) {
       std::optional<CatalogEntry> cursor;
       const TimePoint start = GetNow();

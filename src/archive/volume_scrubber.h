@@ -7,7 +7,8 @@
 namespace firn {
 
 // Reads every copy against its checksum, a volume at a time, while the node's drives have nothing else to do, or on any
-// free drive if the pass would otherwise exceed `period`. It verifies unreadable copies again every few seconds.
+// free drive if the pass would otherwise exceed `period`. Every few seconds it verifies unreadable copies again, and
+// the volumes that a recall has found altered.
 class VolumeScrubber {
  public:
   // A volume in a back end is recalled and read only once it has not been verified for `recall_interval`, unless that
@@ -23,8 +24,8 @@ class VolumeScrubber {
   uint64_t GetVolumeCount() const { return store_.GetCatalog().GetSummary().volume_count(); }
   void FinishVolume(VolumeId volume);
   bool IsDue(VolumeId volume) const;
-  void RecordVerification(VolumeId volume);
   Task<> WaitForIdleDrives();
+  Task<> VerifyRecalledVolumes();
   Task<> RecheckUnreadableVolumes();
   // Advances `cursor` to each copy that it has checked. Fails if the drive is taken away or the medium does not answer.
   Task<Status> ScrubVolume(VolumeId volume, Selection selection, std::optional<CatalogEntry>& cursor);

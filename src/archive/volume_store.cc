@@ -106,10 +106,16 @@ Status VolumeStore::GetReclamationError(VolumeId volume) const {
 
 void VolumeStore::AdoptCopy(const pb::ArchiveObject& object) {
   const auto location = std::ranges::find(object.locations(), node_, &pb::ArchiveLocation::node);
-  if (location == object.locations().end()) return;
+  const ObjectId id = ObjectId::FromProto(object.id());
+  if (location == object.locations().end()) {
+    // The site may have removed or reused what no file names. If a recovery names it again, it is adopted again.
+    if (id.action_id != 0 || object.locations().empty()) return;
+    if (!IsImportedVolume(catalog_->FindCopy(id).value_or(pb::CopyRecord()).volume())) return;
+    catalog_->ForgetCopy(id);
+    return ScheduleReclamation();
+  }
   const bool is_imported = IsImportedVolume(location->volume());
   if (!is_imported && !recovery_.HasUnidentifiedRanges(location->volume())) return;
-  const ObjectId id = ObjectId::FromProto(object.id());
   if (std::optional<pb::CopyRecord> existing = catalog_->FindCopy(id)) {
     if (existing->checksum() != kUnknownChecksum || object.checksum() == kUnknownChecksum) return;
     existing->set_checksum(object.checksum());
@@ -338,9 +344,9 @@ Task<Status> VolumeStore::ReclaimVolumes() {
   std::vector<VolumeId> volumes;
   for (VolumeId volume : catalog_->ListEmptyVolumes()) {
     // It stays on the device, because it may hold objects that have not been imported yet. VolumeRepacker
-    // removes the record of a retired one.
-    if (IsImportedVolume(volume)) {
-      if (!IsQueuedForRepack(volume)) catalog_->RemoveVolume(volume);
+    // removes the record of a retired one, once the device allows it.
+    if (IsImportedVolume(volume) && !IsQueuedForRepack(volume)) {
+      catalog_->RemoveVolume(volume);
       continue;
     }
     if (const auto idle = idle_volumes_.find(volume); idle != idle_volumes_.end()) {
@@ -351,7 +357,7 @@ Task<Status> VolumeStore::ReclaimVolumes() {
     const pb::VolumeRecord record = *catalog_->FindVolume(volume);
     if (record.is_open() || !record.unidentified_ranges().empty()) continue;
     if (device_->MayRemove(volume)) {
-      volumes.push_back(volume);
+      if (!IsImportedVolume(volume)) volumes.push_back(volume);
       continue;
     }
     needs_reclamation_ = true;

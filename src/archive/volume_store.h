@@ -54,7 +54,7 @@ class VolumeStore {
   Status GetReclamationError(VolumeId volume) const;
 
   // Catalogues this node's copy of `object` if it is on an imported volume or in an unidentified range, and is neither
-  // known nor purged.
+  // known nor purged. Forgets an imported copy if the locations of `object` no longer include this node.
   void AdoptCopy(const pb::ArchiveObject& object);
   // Call it once AdoptCopy has seen every object of every shard.
   Task<> ReleaseUnidentifiedRanges();

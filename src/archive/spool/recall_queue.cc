@@ -221,10 +221,9 @@ Task<Status> RecallQueue::DownloadVolume(VolumeId volume, std::optional<pb::Stor
   }
   if (stored) {
     presence_.RecordSize(volume, download->digest.size);
-    stored = catalog_.FindVolume(volume)->stored();
-    // A damaged volume is due for scrubbing, which finds the copies concerned.
-    stored->set_verification_time(download->digest == expected_digest ? GetWallTime() : 0);
-    catalog_.SetStoredVolume(volume, stored);
+    presence_.RecordDownload(volume, /*matches_upload=*/download->digest == expected_digest);
+    // The file must stay until the scrubber has read it.
+    if (presence_.GetUnverifiedVolumes().contains(volume)) recalls_.at(volume).is_background = true;
   }
   AddLocalVolume(volume, download->digest.size).is_cached = stored.has_value();
   co_return Status();
@@ -240,7 +239,8 @@ LocalVolumes::Volume& RecallQueue::AddLocalVolume(VolumeId volume, uint64_t size
 }
 
 Task<> RecallQueue::RecordFailedDownload(VolumeId volume, Status error) {
-  const bool is_backend_working = (co_await remote_.CheckIdentityContent()).ok();
+  const bool is_backend_working = (co_await remote_.CheckIdentity(VolumeBackend::ObjectKind::kVolume)).ok() &&
+                                  (co_await remote_.CheckIdentityContent(VolumeBackend::ObjectKind::kMetadata)).ok();
   Recall& recall = recalls_.at(volume);
   if (recall.medium_failure_count == 0) recall.first_medium_failure_time = GetNow();
   recall.medium_failure_count = is_backend_working ? recall.medium_failure_count + 1 : 0;

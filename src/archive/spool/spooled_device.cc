@@ -120,7 +120,7 @@ Task<Result<std::unique_ptr<SpooledDevice>>> SpooledDevice::Open(const Environme
   auto device = std::make_unique<SpooledDevice>(environment, catalog, std::move(owner), std::move(backend));
   if (catalog.GetSummary().backend_fingerprint() == fingerprint) co_return device;
   FIRN_CO_RETURN_IF_ERROR(co_await device->ListLocalVolumes());
-  if (const Status status = co_await device->remote_.Claim(!catalog.HasStoredVolumes()); !status.ok()) {
+  if (const Status status = co_await device->remote_.Claim(); !status.ok()) {
     co_return Status(pb::INVALID_ARGUMENT, fmt::format("the archive back end fails its check: {}", status.message()));
   }
   catalog.SetBackendFingerprint(fingerprint);
@@ -135,14 +135,20 @@ SpooledDevice::SpooledDevice(const Environment& environment, Catalog& catalog, V
       catalog_(catalog),
       transfers_(disk_, VolumeFiles::kTransferDirectory),
       names_(disk_, {}),
-      remote_(std::move(backend), transfers_, owner.name),
+      remote_(std::move(backend), transfers_, catalog, owner.name),
       files_(CreateSimulatedLibrary(drive_config_, firn::GetDriveCount(drive_config_, environment.node), disk_,
                                     std::move(owner))),
       local_(*files_, catalog, FindNode(drive_config_, environment.node)->archive.cache_duration),
       recalls_(remote_, site_, transfers_, local_, presence_, catalog,
                FindNode(drive_config_, environment.node)->archive.recall_latency,
                std::bind_front(&SpooledDevice::InstallVolume, this)),
-      removals_(kMaxConcurrentRemovalCount) {}
+      removals_(kMaxConcurrentRemovalCount) {
+  catalog_.SetMoveObserver([this](VolumeId source) {
+    removal_barriers_.erase(source);
+    // A spooled volume may pass on the copies of any repacked one, to a volume above its barrier.
+    if (!IsImportedVolume(source) && !GetRecord(source).has_stored()) removal_barriers_.clear();
+  });
+}
 
 std::unique_ptr<DriveHandle> SpooledDevice::OpenDrive(size_t drive_index, VolumeId volume, Use use) {
   return std::make_unique<Drive>(*this, files_->OpenDrive(drive_index, volume, use));
@@ -411,7 +417,7 @@ bool SpooledDevice::MayRemove(VolumeId volume) {
     return false;
   if (presence_.GetUnindexedVolumes().contains(volume)) return false;  // Its index may be uploading.
   const pb::VolumeRecord record = GetRecord(volume);
-  if (!record.has_stored() || record.repack_reason() == pb::REPACK_NONE) return true;
+  if ((!record.has_stored() && !IsImportedVolume(volume)) || record.repack_reason() == pb::REPACK_NONE) return true;
   const uint64_t barrier = removal_barriers_.try_emplace(volume, local_.GetNextSequence()).first->second;
   return std::ranges::none_of(local_.GetAll(), [&](const auto& item) {
     return !item.second.is_cached && item.second.sequence < barrier && GetRecord(item.first).copy_count() > 0;
@@ -429,7 +435,7 @@ Task<std::map<VolumeId, Status>> SpooledDevice::Remove(std::vector<VolumeId> vol
   }
   std::map<VolumeId, Status> errors = co_await files_->Remove(std::move(volumes));
   if (remote_volumes.empty()) co_return errors;
-  const Status identity_error = co_await remote_.CheckIdentity();
+  const Status identity_error = co_await remote_.CheckIdentity(VolumeBackend::ObjectKind::kVolume);
   std::vector<Task<Status>> removals;
   for (const VolumeId volume : remote_volumes) {
     if (identity_error.ok()) removals.push_back(removals_.Run(remote_.RemoveVolume(volume)));

@@ -57,6 +57,8 @@ class SpooledDevice final : public VolumeDevice {
   void StartRecall(VolumeId volume, bool is_background) override;
   bool DiscardCachedFile(VolumeId volume) override;
   std::optional<uint64_t> FindVerifiedChecksum(VolumeId volume) override;
+  std::set<VolumeId> ListUnverifiedVolumes() const override { return presence_.GetUnverifiedVolumes(); }
+  void RecordVerification(VolumeId volume) override { presence_.RecordVerification(volume); }
   bool MayRemove(VolumeId volume) override;
   bool IsUnrecovered(VolumeId volume) const override;
   std::vector<VolumeId> ListUnrecoveredVolumes() const override;

@@ -110,7 +110,9 @@ Task<Status> VolumeLedger::ProbeVolumes(RemoteStore::Listing& listing, std::set<
       }
       if (probes.empty()) break;
       for (const Status& status : co_await WhenAll(std::move(probes))) FIRN_CO_RETURN_IF_ERROR(status);
-      FIRN_CO_RETURN_IF_ERROR(co_await remote_.CheckIdentity());
+      const bool has_volumes = listed_volumes == &listing.volumes;
+      FIRN_CO_RETURN_IF_ERROR(co_await remote_.CheckIdentity(has_volumes ? VolumeBackend::ObjectKind::kVolume
+                                                                         : VolumeBackend::ObjectKind::kMetadata));
     }
     MergeVolumes(found_volumes, *listed_volumes);
     std::erase_if(volumes, [&](VolumeId volume) { return !std::ranges::binary_search(listing.volumes, volume); });

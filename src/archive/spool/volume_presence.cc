@@ -18,6 +18,10 @@ constexpr Duration kSlowQueryDuration = 4s;  // Below the time for which a relea
 
 bool IsRecent(std::optional<TimePoint> time) { return time && GetNow() < *time + kMaxAnswerAge; }
 
+bool IsAltered(const pb::VolumeRecord& record) {
+  return record.has_stored() && record.stored().verification_time() == 0;
+}
+
 }  // namespace
 
 VolumePresence::VolumePresence(RemoteStore& remote, LocalVolumes& local, Catalog& catalog)
@@ -39,6 +43,7 @@ Task<Status> VolumePresence::CompareListing(const RemoteStore::Listing& listing)
     std::vector<Task<Status>> queries;
     for (const auto& [volume, record] : page) {
       if (!record.has_stored() || record.copy_count() == 0) continue;
+      if (IsAltered(record)) unverified_volumes_.insert(volume);
       const bool is_listed = std::ranges::binary_search(listing.volumes, volume);
       const bool is_known_lost = record.stored().has_damaged_size() && record.stored().damaged_size() == 0;
       const bool is_sampled = sample_count < kSampleSize && volume > sample_cursor_;
@@ -116,6 +121,20 @@ void VolumePresence::RecordSize(VolumeId volume, uint64_t size) {
   catalog_.SetStoredVolume(volume, stored);
 }
 
+void VolumePresence::RecordDownload(VolumeId volume, bool matches_upload) {
+  pb::VolumeRecord record = catalog_.FindVolume(volume).value_or(pb::VolumeRecord());
+  if (!record.has_stored()) return;
+  record.mutable_stored()->set_verification_time(matches_upload ? GetWallTime() : 0);
+  catalog_.SetStoredVolume(volume, record.stored());
+  if (!matches_upload) spdlog::warn("volume {:#x} differs from its upload, so each of its copies is verified", volume);
+  if (!matches_upload || record.bad_copy_count() > 0) unverified_volumes_.insert(volume);
+}
+
+void VolumePresence::RecordVerification(VolumeId volume) {
+  RecordDownload(volume, /*matches_upload=*/true);
+  unverified_volumes_.erase(volume);
+}
+
 // A query that outlasts a release serves the one during which it ends. A query of that release would be as old.
 bool VolumePresence::IsAnsweredSince(const Query& query, TimePoint time) {
   if (!query.answer_time) return false;
@@ -148,6 +167,8 @@ Task<std::map<VolumeId, Status>> VolumePresence::ConfirmVolumes(std::set<VolumeI
       errors.emplace(volume, query.error);
     } else if (suspect_volumes_.contains(volume) || !is_answered) {
       errors.emplace(volume, Status(pb::TIMED_OUT, "the back end has not answered yet"));
+    } else if (IsAltered(catalog_.FindVolume(volume).value_or(pb::VolumeRecord()))) {
+      errors.emplace(volume, Status(pb::UNAVAILABLE, "the volume is altered, and its copies are not verified yet"));
     }
   }
   co_return errors;

@@ -30,6 +30,12 @@ class VolumePresence {
   // `size` comes from RemoteStore. A lost volume that is still cached is spooled again.
   void RecordSize(VolumeId volume, uint64_t size);
 
+  // A download that differs from its upload makes the stored `volume` an altered one, until its RecordVerification.
+  void RecordDownload(VolumeId volume, bool matches_upload);
+  // The contracts are those of VolumeDevice.
+  void RecordVerification(VolumeId volume);
+  const std::set<VolumeId>& GetUnverifiedVolumes() const { return unverified_volumes_; }
+
  private:
   struct Query {
     bool is_running = false;
@@ -57,6 +63,7 @@ class VolumePresence {
   std::map<VolumeId, Query> queries_;
   std::set<VolumeId> suspect_volumes_;  // The back end has given a new size or absence, and has not repeated it yet.
   std::set<VolumeId> unindexed_volumes_;
+  std::set<VolumeId> unverified_volumes_;  // After a start, the check of all volumes finds the altered ones again.
   Notifier query_ended_;
   TaskScope tasks_;
 };

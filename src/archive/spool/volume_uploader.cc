@@ -78,7 +78,7 @@ Task<> VolumeUploader::RunUpload(VolumeId volume) {
 Task<Status> VolumeUploader::StoreVolume(VolumeId volume, std::string index_path) {
   if (catalog_.FindVolume(volume)->has_stored()) co_return co_await catalog_.Sync();  // Only this step had failed.
   // Without a back end, each attempt would read the whole volume in vain.
-  FIRN_CO_RETURN_IF_ERROR(co_await device_.GetRemoteStore().CheckIdentity());
+  FIRN_CO_RETURN_IF_ERROR(co_await device_.GetRemoteStore().CheckIdentity(VolumeBackend::ObjectKind::kVolume));
   FIRN_CO_RETURN_IF_ERROR(co_await device_.GetLedger().AddVolume(volume));
   pb::StoredVolume stored;
   stored.set_upload_time(GetWallTime());

@@ -13,7 +13,7 @@ namespace {
 
 VolumeId ParseVolumeId(const std::string& path) { return std::stoull(path.substr(path.rfind('/') + 1), nullptr, 16); }
 
-bool IsVolume(const std::string& name) { return name.starts_with("volumes/0") || name.ends_with(".volume"); }
+bool IsVolume(const std::string& name) { return name.starts_with("volumes/0") || IsVolumeObject(name); }
 
 bool IsIntact(std::string_view volume, const ObjectId& id, const pb::CopyRecord& record) {
   if (volume.size() < GetEndOffset(record)) return false;

@@ -525,6 +525,7 @@ Task<> FaultInjector::DegradeBackends() {
   const std::vector<std::pair<std::string_view, std::function<void()>>> faults = {
       {"outage", [&] { conditions.is_down = true; }},
       {"bare mount point", [&] { conditions.looks_empty = true; }},
+      {"bare mount point of the volumes", [&] { conditions.hides_volumes = true; }},
       {"errors", [&] { conditions.error_probability = 0.3; }},
       {"short transfers", [&] { conditions.short_transfer_probability = 0.5; }},
       {"corrupt transfers", [&] { conditions.corrupt_transfer_probability = 0.5; }},
@@ -548,7 +549,7 @@ Task<> FaultInjector::DamageBackend() {
   if (server == nullptr || server->GetObjectStore().GetObjects().empty()) co_return;
   std::map<std::string, std::string>& objects = server->GetObjectStore().GetObjects();
   auto& [name, content] = random_.Choose(objects);
-  if (content.empty() || !(name.ends_with(".volume") || name.ends_with(".index"))) co_return;
+  if (content.empty() || !(IsVolumeObject(name) || name.ends_with(".index"))) co_return;
   has_corrupted_archive_ = true;
   const uint64_t offset = random_.GetBelow(content.size());
   const uint64_t kind = random_.GetBelow(3);

@@ -247,7 +247,7 @@ class Simulation {
         return node.ShortDebugString();
       // Only the identity stays, and the test objects of starts that a crash has interrupted.
       for (const auto& [name, content] : world_.GetNode(node.id()).GetObjectStore().GetObjects()) {
-        if (name.ends_with(".volume") || name.ends_with(".index"))
+        if (IsVolumeObject(name) || name.ends_with(".index"))
           return fmt::format("the back end of {} has {}", node.name(), name);
       }
     }

@@ -12,7 +12,7 @@ class SimObjectStore::Backend final : public VolumeBackend {
   Backend(SimObjectStore& store, Disk& disk)
       : store_(store), conditions_(store.conditions_), random_(store.random_), disk_(disk) {}
 
-  uint64_t GetFingerprint() const override { return 1; }
+  uint64_t GetFingerprint() const override { return store_.fingerprint_; }
   Result<ObjectSource*> GetSiteObjects() override { return this; }  // A test gives them names that no volume has.
 
   Task<Status> Put(std::string path, std::string name, ObjectKind /*kind*/) override {
@@ -22,19 +22,20 @@ class SimObjectStore::Backend final : public VolumeBackend {
     FIRN_CO_RETURN_IF_ERROR(content);
     FIRN_CO_RETURN_IF_ERROR(co_await StartCall(conditions_.latency));
     // The identity is written once, and is never verified by a download.
-    if (!conditions_.looks_empty)
+    if (!IsHidden(name))
       store_.objects_[name] = name.starts_with("owner-") ? *content : DistortTransfer(*std::move(content));
     co_return DrawError();
   }
 
   Task<Status> Get(std::string name, std::string path) override {
-    const bool is_volume = name.ends_with(".volume");
+    const bool is_volume = IsVolumeObject(name);
     if (conditions_.held_names.contains(name)) std::ignore = co_await disk_.OpenFile(path, Disk::OpenMode::kCreate);
     while (conditions_.held_names.contains(name)) co_await Sleep(1s);
     if (conditions_.unreadable_names.contains(name)) co_return Status(pb::IO_ERROR, "injected media error");
     FIRN_CO_RETURN_IF_ERROR(co_await StartCall(is_volume ? conditions_.recall_latency : conditions_.latency));
     const std::string* object = FindObject(name);
     if (object == nullptr || random_.Draw(conditions_.false_absence_probability)) co_return Status(pb::NOT_FOUND, name);
+    if (store_.download_observer_) store_.download_observer_(name);
     store_.volume_download_count_ += is_volume ? 1 : 0;
     std::string content = conditions_.returns_zeros ? std::string(object->size(), '\0') : DistortTransfer(*object);
     const Result<std::shared_ptr<File>> file = co_await disk_.OpenFile(std::move(path), Disk::OpenMode::kCreate);
@@ -56,7 +57,7 @@ class SimObjectStore::Backend final : public VolumeBackend {
     const bool is_empty = store_.conditions_.empty_listing_count-- > 0;
     for (const auto& [name, content] : store_.objects_) {
       if (is_empty && name.find('.') != name.npos) continue;
-      if (!conditions_.looks_empty && !random_.Draw(conditions_.false_absence_probability)) visitor(name);
+      if (!IsHidden(name) && !random_.Draw(conditions_.false_absence_probability)) visitor(name);
     }
     co_return DrawError();
   }
@@ -81,9 +82,13 @@ class SimObjectStore::Backend final : public VolumeBackend {
     return fails ? Status(pb::IO_ERROR, "injected error of the back end") : Status();
   }
 
+  bool IsHidden(std::string_view name) const {
+    return conditions_.looks_empty || (conditions_.hides_volumes && name.ends_with(".volume"));
+  }
+
   const std::string* FindObject(const std::string& name) const {
     const auto object = store_.objects_.find(name);
-    return conditions_.looks_empty || object == store_.objects_.end() ? nullptr : &object->second;
+    return IsHidden(name) || object == store_.objects_.end() ? nullptr : &object->second;
   }
 
   std::string DistortTransfer(std::string content) {

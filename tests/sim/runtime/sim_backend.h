@@ -11,6 +11,9 @@
 
 namespace firn::sim {
 
+// False for the identity object of the volumes' medium, which has the same suffix.
+inline bool IsVolumeObject(std::string_view name) { return name.ends_with(".volume") && !name.starts_with("owner-"); }
+
 struct BackendConditions {
   // A call takes between half of its latency and all of it.
   Duration latency = 5ms;
@@ -22,6 +25,7 @@ struct BackendConditions {
 
   bool is_down = false;
   bool looks_empty = false;               // As a bare mount point: no object exists, and a Put succeeds and is lost.
+  bool hides_volumes = false;             // The same, only for the names that end in ".volume".
   double error_probability = 0;           // Half of these calls take effect.
   double short_transfer_probability = 0;  // A Put or Get succeeds with only a part of the bytes.
   double corrupt_transfer_probability = 0;
@@ -39,6 +43,12 @@ class SimObjectStore {
   BackendConditions& GetConditions() { return conditions_; }
   std::map<std::string, std::string>& GetObjects() { return objects_; }
   uint64_t GetVolumeDownloadCount() const { return volume_download_count_; }
+  // The next start of the node finds new settings.
+  void ChangeFingerprint() { ++fingerprint_; }
+  // `observer` sees the name of each Get that is about to return bytes, and may change the conditions for it.
+  void SetDownloadObserver(Function<void(const std::string& name)> observer) {
+    download_observer_ = std::move(observer);
+  }
   // `observer` sees each name just before its object is removed.
   void SetRemovalObserver(Function<void(const std::string& name)> observer) { removal_observer_ = std::move(observer); }
 
@@ -48,7 +58,9 @@ class SimObjectStore {
   Random& random_;
   BackendConditions conditions_;
   std::map<std::string, std::string> objects_;
+  uint64_t fingerprint_ = 1;
   uint64_t volume_download_count_ = 0;
+  Function<void(const std::string&)> download_observer_;
   Function<void(const std::string&)> removal_observer_;
 };
 

@@ -15,7 +15,7 @@ from recovery.test_backup import create_backup, destroy_metadata, restore_backup
 from restores import test_restore_races as races
 from support.archive_nodes import add_archive_node, move_to_tmpfs, remove_catalog, run_node_command
 from support.backend_fixtures import on_each_backend, provide_backend, start_cluster_with_backend  # noqa: F401
-from support.backends import EXAMPLE_SCRIPT, attach_backend, set_backend_keys, write_script
+from support.backends import EXAMPLE_SCRIPT, attach_backend, list_volume_objects, set_backend_keys, write_script
 from support.errors import get_errno
 from support.files import KIB, MIB, assert_same_bytes, create_tree, make_content, write_file
 from support.marks import requires_root
@@ -27,10 +27,6 @@ NODE_NAMES = ("archive-0", "archive-1")
 
 pytestmark = [requires_root, pytest.mark.cluster_options(shards=2)]
 on_minio = pytest.mark.parametrize("backend", ["minio"], indirect=True)
-
-
-def list_volume_objects(backend, node_name):
-    return [name for name in backend.list_objects(node_name) if name.endswith(".volume")]
 
 
 def get_archive_status(cluster):
@@ -46,8 +42,8 @@ def test_file_is_stored_recalled_and_purged(cluster, backend):
     assert get_archive_status(cluster)["recalls_completed"] == 1
     cluster.assert_fsck_passes()
     (cluster.mounts[0] / "file").unlink()
-    # The identity and the ledger's one entry stay.
-    wait_until(lambda: all(len(backend.list_objects(name)) == 2 for name in NODE_NAMES), "the removal", 60, 0.5)
+    # The two identities and the ledger's one entry stay.
+    wait_until(lambda: all(len(backend.list_objects(name)) == 3 for name in NODE_NAMES), "the removal", 60, 0.5)
     assert all("0000000000000001.ledger" in backend.list_objects(name) for name in NODE_NAMES)
 
 

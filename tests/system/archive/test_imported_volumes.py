@@ -37,7 +37,7 @@ def test_retire_moves_empty_copies_and_copies_that_share_their_bytes(cluster):
     run_import(cluster, format_manifest(rows))
     cluster.run_firn("volume", "retire", "--wait", cluster.mounts[0], find_imported_volume(cluster), timeout=60)
     get_volume_path(cluster, 0, rows[0][VOLUME]).unlink()
-    assert sum(volume["copies"] for volume in cluster.list_volumes()) == len(rows)
+    assert sum(volume["copies"] for volume in cluster.list_volumes()) == 2 * len(rows)
     assert_contents(cluster, contents | {"link": contents["data"]})
 
 

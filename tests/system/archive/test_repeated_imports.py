@@ -56,7 +56,7 @@ def test_repeated_import_keeps_the_changes_of_users(shared_cluster, directory):
     assert describe_tree(directory) == changed_tree
 
     assert import_rows(shared_cluster, rows, "--reapply") == (0, [6, 2, 0, 0])
-    assert describe_tree(directory) == changed_tree | imported_tree | {name: (1234, 0o600) for name in ("kept", "hard")}
+    assert describe_tree(directory) == changed_tree | imported_tree | dict.fromkeys(("kept", "hard"), (1234, 0o600))
 
 
 def test_new_line_recreates_a_removed_directory_with_its_owner_and_mode(shared_cluster, directory):

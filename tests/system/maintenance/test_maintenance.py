@@ -6,7 +6,7 @@ import time
 import pytest
 
 from support.archive_nodes import run_node_command
-from support.backends import attach_backend
+from support.backends import attach_backend, list_volume_objects
 from support.campaign import run_checked_load
 from support.files import KIB, MIB, assert_same_bytes, assert_tree_content, create_tree, write_file
 from support.marks import requires_root
@@ -145,9 +145,8 @@ def test_degraded_release_needs_the_copy_in_the_reachable_back_end(stopped_clust
         run_maintenance(cluster, "set", "--degraded-release", "on")
         wait_until(lambda: release("intact") == 0, "a release")
 
-        for name in backend.list_objects(live_node.name):
-            if name.endswith(".volume"):
-                backend.remove_object(live_node.name, name)
+        for name in list_volume_objects(backend, live_node.name):
+            backend.remove_object(live_node.name, name)
         assert release("lost") != 0
         assert not cluster.get_state(cluster.mounts[0] / "lost")["released"]
         cluster.start(down_node)

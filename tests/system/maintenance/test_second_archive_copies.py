@@ -68,12 +68,13 @@ def test_first_archive_node_is_not_safe_to_stop_with_the_only_copy_of_a_late_arc
 
 @requires_root
 @pytest.mark.cluster_options(archive_nodes=3)
-def test_node_that_took_over_an_only_copy_is_not_safe_to_stop(cluster):
+def test_drain_gives_an_only_imported_copy_two_holders(cluster):
     run_import(cluster, format_manifest(write_volumes(cluster, {"file": b"content"}, node_indexes=(0,))))
     retire_node(cluster, "archive-0")
-    (holder,) = list_copy_holders(cluster)
-    (other,) = {"archive-1", "archive-2"} - {holder}
+    assert list_copy_holders(cluster) == ["archive-1", "archive-2"]
 
-    wait_until_safe_to_stop(cluster, other)
+    node = cluster.get_process("archive-1")
+    wait_until_safe_to_stop(cluster, node.name)
+    cluster.kill(node)
 
-    assert not is_safe_to_stop(cluster, holder)
+    assert (cluster.mounts[0] / "file").read_bytes() == b"content"

@@ -1,6 +1,7 @@
 """Archive back ends for a cluster, with faults. Each has `options` for `firn cluster up`."""
 
 import contextlib
+import re
 from pathlib import Path
 
 from support.s3 import S3Backend
@@ -18,6 +19,11 @@ case "$1 $2" in
 esac
 exec {script} "$@"
 """
+
+
+def list_volume_objects(backend, node_name):
+    """Without the identity object of the volumes, which has their suffix."""
+    return [name for name in backend.list_objects(node_name) if re.fullmatch(r"[0-9a-f]+\.volume", name)]
 
 
 def write_script(path, text):

@@ -80,8 +80,14 @@ class FakeObjectShard {
   Task<Result<pb::Empty>> Move(const pb::RelocateObjectsRequest& request) {
     for (const auto& relocation : request.relocations()) {
       if (!objects.contains(relocation.id().fid())) continue;
-      for (pb::ArchiveLocation& location : *objects[relocation.id().fid()].mutable_locations()) {
-        if (location.node() == relocation.location().node()) location = relocation.location();
+      auto& locations = *objects[relocation.id().fid()].mutable_locations();
+      const auto location = std::ranges::find_if(locations, [&](const pb::ArchiveLocation& other) {
+        return other.node() == relocation.location().node() || other.node() == relocation.replaced_node();
+      });
+      if (location != locations.end()) {
+        *location = relocation.location();
+      } else if (locations.size() == 1) {
+        *locations.Add() = relocation.location();
       }
     }
     co_return pb::Empty();
@@ -118,6 +124,13 @@ inline Task<Status> AppendObjects(VolumeWriter& writer, ObjectSizes sizes) {
     }
   }
   co_return Status();
+}
+
+inline Task<Status> WriteImportedVolume(Disk& disk, uint64_t number, std::string content) {
+  FIRN_CO_RETURN_IF_ERROR(co_await disk.CreateDirectory("imported"));
+  const auto file = co_await disk.OpenFile(fmt::format("imported/{}", number), Disk::OpenMode::kCreate);
+  FIRN_CO_RETURN_IF_ERROR(file);
+  co_return co_await (*file)->WriteAndSync(0, std::move(content));
 }
 
 // Two archive nodes, a fake shard and a mover's client.

@@ -10,20 +10,13 @@ class ImportedCopyTest : public ArchiveTest {
  protected:
   static constexpr uint64_t kSize = 1000;
 
-  static Task<Status> WriteVolume(Disk& disk) {
-    FIRN_CO_RETURN_IF_ERROR(co_await disk.CreateDirectory("imported"));
-    const Result<std::shared_ptr<File>> file = co_await disk.OpenFile("imported/5", Disk::OpenMode::kCreate);
-    FIRN_CO_RETURN_IF_ERROR(file);
-    co_return co_await (*file)->WriteAndSync(0, MakeContent(1, kSize));
-  }
-
   void SetUp() override {
     *object.mutable_id() = MakeObjectId(1).ToProto();
     object.set_size(kSize);
     object.set_checksum(kUnknownChecksum);
     for (const NodeId node : {kFirstNode, kSecondNode}) {
       sim::Process& process = world.GetNode(node);
-      ASSERT_TRUE(world.Run(process, WriteVolume(process.GetDisk())).ok());
+      ASSERT_TRUE(world.Run(process, WriteImportedVolume(process.GetDisk(), 5, MakeContent(1, kSize))).ok());
       pb::ArchiveLocation& location = *object.add_locations();
       location.set_node(node);
       location.set_volume(MakeImportedVolumeId(node, 5, /*is_synthetic=*/false));

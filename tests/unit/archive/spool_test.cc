@@ -1,58 +1,9 @@
-#include "archive/archive_methods.h"
 #include "archive/imported_volume.h"
-#include "archive/spool/remote_store.h"
 #include "common/coding.h"
-#include "unit/archive/archive_cluster.h"
+#include "unit/archive/spool_cluster.h"
 
 namespace firn {
 namespace {
-
-ClusterConfig MakeBackendConfig() {
-  ClusterConfig config = ArchiveCluster::MakeConfig();
-  for (NodeConfig& node : config.nodes) {
-    if (node.role == kArchiveRole)
-      node.archive = {.kind = ArchiveBackendConfig::Kind::kCommand, .seal_delay = 2s, .cache_duration = 5s};
-  }
-  return config;
-}
-
-class SpoolTest : public testing::Test, public ArchiveCluster {
- protected:
-  SpoolTest() : ArchiveCluster(MakeBackendConfig()) {}
-
-  sim::SimObjectStore& GetStore(size_t index = 0) { return nodes[index]->GetObjectStore(); }
-  std::string GetObjectName(uint64_t number) { return GetVolumeObjectName(GetLocation(kFirstNode, number).volume()); }
-
-  void ArchiveAndStore(ObjectSizes sizes) {
-    Archive(std::move(sizes));
-    world.RunFor(5s);
-    for (sim::Process* node : nodes) ASSERT_TRUE(node->GetDisk().ListAllFiles().empty());
-  }
-
-  // Repeats the read during its recall.
-  ErrorCode RecallAndRead(uint64_t number, Duration timeout = 30s) {
-    const TimePoint deadline = world.GetNow() + timeout;
-    while (true) {
-      const ErrorCode code = Read(kFirstNode, {number});
-      if (code != pb::UNAVAILABLE || world.GetNow() >= deadline) return code;
-      world.RunFor(1s);
-    }
-  }
-
-  Result<pb::ListCopiesResponse> ListCopies() {
-    return world.Run(ArchiveClient::Create(world.GetNetwork(), config)->ListCopies(kFirstNode, {}, 1s));
-  }
-
-  void RetireVolumeOf(uint64_t number) {
-    pb::RepackVolumesRequest request;
-    request.set_retired_volume(GetLocation(kFirstNode, number).volume());
-    ASSERT_TRUE(world.Run(CallNode(world.GetNetwork(), {kFirstNode}, methods::kRepackVolumes, request, 1s)).ok());
-  }
-
-  void ExpectNoBadCopies() {
-    for (NodeId node : {kFirstNode, kSecondNode}) EXPECT_EQ(GetNodeStatus(node).bad_copies_found(), 0);
-  }
-};
 
 TEST_F(SpoolTest, VolumeStaysInTheSpoolUntilItsUploadIsVerified) {
   GetStore().GetConditions().corrupt_transfer_probability = 1;
@@ -71,6 +22,7 @@ TEST_F(SpoolTest, NoFaultOfTheBackendMakesACopyBad) {
   ArchiveAndStore({{1, 1000}});
   const std::vector<sim::BackendConditions> faults = {{.is_down = true},
                                                       {.looks_empty = true},
+                                                      {.hides_volumes = true},
                                                       {.short_transfer_probability = 1},
                                                       {.corrupt_transfer_probability = 1},
                                                       {.false_absence_probability = 1},
