@@ -16,6 +16,7 @@ def pytest_addoption(parser):
     default_build_directory = Path(__file__).parents[1] / "build"
     parser.addoption("--build-directory", type=Path, default=default_build_directory, help="holds bin/firn")
     parser.addoption("--full-size", action="store_true", help="run the fault tests at their full size")
+    parser.addoption("--open-bug-deadline", type=int, help="start no test of an open bug after this Unix time")
     parser.addoption("--fault-rate", type=int, help="operations per second in test_node_faults.py")
     parser.addoption("--keep-failed", action="store_true", help="keep the cluster directory of a failed test")
     parser.addoption("--seed", help="seeds each test, together with its name; default: the commit")

@@ -7,6 +7,7 @@ import shutil
 import subprocess
 import tempfile
 import threading
+import time
 from pathlib import Path
 
 import pytest
@@ -23,6 +24,7 @@ SMALL_CLUSTER_OPTIONS = {"meta_nodes": 1, "data_nodes": 1, "movers": 1, "shards"
 LOG_LINE_COUNT = 30
 REPORT_LINE_COUNT = 120
 WATCHDOG_DELAY = 5
+OPEN_BUG_TIMEOUT = 80
 LIVE_CLUSTERS = []
 # The CPU time of each cluster that has been destroyed, and what the worker had used before the current test.
 CLUSTER_CPU_SECONDS = []
@@ -32,6 +34,18 @@ START_CPU_SECONDS = pytest.StashKey[float]()
 def get_timeout(item):
     marker = item.get_closest_marker("timeout")
     return marker.args[0] if marker else float(item.config.getini("timeout"))
+
+
+def pytest_itemcollected(item):
+    """Implements the mark `open_bug`. A non-strict xfail accepts every outcome of the setup, call and teardown."""
+    if not (marker := item.get_closest_marker("open_bug")):
+        return
+    item.add_marker(pytest.mark.xfail(reason=marker.args[0], strict=False))
+    if item.config.getoption("full_size") or item.config.getoption("runxfail"):
+        return
+    item.add_marker(pytest.mark.timeout(OPEN_BUG_TIMEOUT), append=False)
+    if marker.kwargs["is_slow"] or item.get_closest_marker("load"):
+        item.add_marker(pytest.mark.skip(reason="an open bug whose test needs --full-size or --runxfail"))
 
 
 def pytest_collection_modifyitems(items):
@@ -46,6 +60,9 @@ def get_cpu_seconds():
 @pytest.hookimpl(tryfirst=True)
 def pytest_runtest_setup(item):
     item.stash[START_CPU_SECONDS] = get_cpu_seconds()
+    deadline = item.config.getoption("open_bug_deadline")
+    if deadline and item.get_closest_marker("open_bug") and time.time() > deadline:
+        pytest.skip("--open-bug-deadline has passed")
     random.seed(f"{item.config.getoption('seed')} {get_test_name(item.nodeid)}")
     # Polling threads would take the cores from the other tests. The load tests run with the default.
     if item.get_closest_marker("load"):

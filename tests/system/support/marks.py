@@ -19,6 +19,14 @@ def expect_failure(bug, *, strict=True, raises=None):
     return pytest.mark.xfail(reason=bug, strict=strict, raises=raises)
 
 
+def reproduces_open_bug(bug, *, is_slow=False):
+    """As expect_failure, but no outcome fails the run, and scripts/test runs the test in its last stage.
+
+    `is_slow` says that the test needs over 60 s. Such a test, or one marked `load`, needs --full-size or --runxfail.
+    """
+    return pytest.mark.open_bug(bug, is_slow=is_slow)
+
+
 def parametrize_handler_threads(test):
     """Runs a test with the default number of handler threads and with one."""
     one_thread = pytest.param("one_thread", marks=pytest.mark.cluster_options(meta_threads=1))
