@@ -17,6 +17,7 @@ constexpr char kEmptyVolumePrefix = 'e';
 constexpr char kVolumePrefix = 'm';
 constexpr char kPositionPrefix = 'p';
 constexpr char kRepackPrefix = 'r';
+constexpr char kLeftoverPrefix = 's';
 constexpr char kTombstonePrefix = 't';
 constexpr int kMaxUnidentifiedRangeCount = 1024;  // Of one volume. Further ones extend the last.
 
@@ -298,6 +299,16 @@ void Catalog::SetStoredVolume(VolumeId volume, const std::optional<pb::StoredVol
   Commit(std::move(update));
 }
 
+void Catalog::MarkLeftover(VolumeId volume) {
+  Update update;
+  update.batch.Put(MakeRecordKey(kLeftoverPrefix, volume), {});
+  Commit(std::move(update));
+}
+
+bool Catalog::IsLeftover(VolumeId volume) const {
+  return store_->Get(MakeRecordKey(kLeftoverPrefix, volume)).has_value();
+}
+
 void Catalog::SetBackendFingerprint(uint64_t fingerprint) {
   summary_.set_backend_fingerprint(fingerprint);
   Commit({});
@@ -347,6 +358,7 @@ void Catalog::RemoveVolume(VolumeId volume) {
   const pb::VolumeRecord record = *FindVolume(volume);
   CountVolume(volume, record, -1);
   if (record.repack_reason() != pb::REPACK_NONE) update.batch.Delete(MakeRecordKey(kRepackPrefix, volume));
+  if (IsLeftover(volume)) update.batch.Delete(MakeRecordKey(kLeftoverPrefix, volume));
   update.batch.Delete(MakeRecordKey(kVolumePrefix, volume));
   update.batch.Delete(MakeRecordKey(kEmptyVolumePrefix, volume));
   AdjustVolumeCount(volume, -1);

@@ -93,6 +93,10 @@ class Catalog {
   void SetStoredVolume(VolumeId volume, const std::optional<pb::StoredVolume>& stored);
   // Whether a back end holds a volume with copies.
   bool HasStoredVolumes() const;
+  // A leftover was found only in the back end, and without an index. Its removal may have begun, or a late upload may
+  // have brought it back, so a late removal may delete it at any time. The mark stays until the volume is removed.
+  void MarkLeftover(VolumeId volume);
+  bool IsLeftover(VolumeId volume) const;
   void SetBackendFingerprint(uint64_t fingerprint);
   void SetHasVolumeIdentity(bool has_volume_identity);
   void SetLedgerEnd(uint64_t entry_count, VolumeId last_block);

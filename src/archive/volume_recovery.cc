@@ -112,20 +112,24 @@ Task<Status> VolumeRecovery::ScanVolume(VolumeId volume) {
 }
 
 // A copy that the scan has just verified replaces a catalogued one with the same content: a catalog that was rolled
-// back may name a volume that a repack has erased since.
+// back may name a volume that a repack has erased since. One in a leftover replaces only a bad or absent copy.
 void VolumeRecovery::RecoverCopy(const CatalogEntry& copy, bool follows_damage) {
   if (catalog_.IsPurged(copy.id)) return;
   const std::optional<pb::CopyRecord> existing = catalog_.FindCopy(copy.id);
   const bool replaces_doubtful_copy = doubtful_ids_.erase(copy.id) > 0;
   if (existing && !HaveSameContent(*existing, copy.record) && !replaces_doubtful_copy) return;
+  const VolumeId volume = copy.record.volume();
+  if (existing && existing->volume() != volume && catalog_.IsLeftover(volume) && !replaces_doubtful_copy) {
+    if (!existing->is_bad() && device_.HasVolume(existing->volume())) return;
+    ResumeRepack(volume);  // The copy has left it before, so it needs a name that no removal has had.
+  }
   if (follows_damage && (!existing || replaces_doubtful_copy)) doubtful_ids_.insert(copy.id);
-  if (existing && !existing->is_bad() && existing->volume() != copy.record.volume() &&
+  if (existing && !existing->is_bad() && existing->volume() != volume &&
       catalog_.FindVolume(existing->volume())->has_stored())
     ResumeRepack(existing->volume());
   catalog_.PutCopies({copy});
 }
 
-// The catalog has lost the repack's reason, without which `volume` would be removed before the upload of its copies.
 void VolumeRecovery::ResumeRepack(VolumeId volume) {
   if (catalog_.FindVolume(volume).value_or(pb::VolumeRecord()).repack_reason() == pb::REPACK_NONE)
     catalog_.SetRepackReason(volume, pb::REPACK_SPARSE);
@@ -140,7 +144,7 @@ void VolumeRecovery::RecoverIndexedCopies(std::vector<CatalogEntry> copies, Wall
     if (copy.record.is_bad() || !HaveSameContent(*existing, copy.record)) return true;
     if (existing->is_bad() || existing->volume() == copy.record.volume()) return false;
     // An old catalog may name a volume that a repack has erased since.
-    if (!device_.HasVolume(existing->volume())) return false;
+    if (!device_.HasVolume(existing->volume()) || catalog_.IsLeftover(existing->volume())) return false;
     const pb::VolumeRecord volume = *catalog_.FindVolume(existing->volume());
     if (!volume.has_stored() && !IsImportedVolume(existing->volume())) ResumeRepack(copy.record.volume());
     return !volume.has_stored() || volume.stored().upload_time() > upload_time;

@@ -47,7 +47,8 @@ class VolumeRecovery {
   Task<Status> ScanVolume(VolumeId volume);
   void RecoverIndexedCopies(std::vector<CatalogEntry> copies, WallTime upload_time);
   void RecoverCopy(const CatalogEntry& copy, bool follows_damage);
-  // For a stored volume with a copy that a spooled one has taken.
+  // For a volume that a copy has left before. Without a repack reason, a stored one would be removed before the upload
+  // of the volume that has taken the copy.
   void ResumeRepack(VolumeId volume);
 
   Catalog& catalog_;

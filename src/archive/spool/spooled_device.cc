@@ -272,6 +272,8 @@ Task<Result<bool>> SpooledDevice::ReadIndex(VolumeId volume, IndexVisitor visito
   const Result<uint64_t> size = co_await remote_.GetSize(GetVolumeObjectName(volume), std::nullopt);
   FIRN_CO_RETURN_IF_ERROR(size);
   if (*size > get_local_size()) {
+    if (local_.Find(volume) == nullptr && !catalog_.IsLeftover(volume)) catalog_.MarkLeftover(volume);
+    FIRN_CO_RETURN_IF_ERROR(co_await catalog_.Sync());
     recalls_.Start(volume, /*is_background=*/true);
     co_return MakeOfflineError(volume);
   }

@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/retry_delays.h"
+#include "meta/server/unread_backends.h"
 #include "meta/state/history.h"
 
 namespace firn::meta {
@@ -41,6 +42,7 @@ Task<Status> HistoryService::Execute(pb::HistoryCommand history_command) {
 
 Task<> HistoryService::RunStart(bool is_cold) {
   const bool had_branch = GetHistory().branch_term() != 0;
+  if (is_cold && !had_branch) co_await WaitForBackends();
   pb::HistoryCommand command;
   command.mutable_begin_branch()->set_branch(branch_);
   command.mutable_begin_branch()->set_term(core_.GetTerm());
@@ -62,6 +64,21 @@ Task<> HistoryService::RunStart(bool is_cold) {
   co_await WaitForSessions(start_time + kSessionReportTimeout);
   command.set_finish_verification(true);
   while (!(co_await Execute(command)).ok()) co_await Sleep(kLeaderRetryDelay);
+}
+
+// This precedes the first branch, so that a successor waits too. A conflict ends it, so that a recovery can start.
+Task<> HistoryService::WaitForBackends() {
+  are_claims_incomplete_ = true;
+  for (TimePoint warning_time = GetNow() + kRequestTimeout; are_claims_incomplete_;) {
+    const NodeId node = co_await FindNodeWithUnreadBackend(core_);
+    if (node == 0) break;
+    if (GetNow() >= warning_time) {
+      spdlog::warn("shard {} is empty, and waits until node {} has read its back end", core_.GetShardId(), node);
+      warning_time = kNoDeadline;
+    }
+    co_await Sleep(kForegroundRetryDelay);
+  }
+  are_claims_incomplete_ = false;
 }
 
 NodeId HistoryService::FindUnreportedNode() const {
@@ -123,6 +140,9 @@ Task<Status> HistoryService::RecordClaim(NodeId node, const pb::HistoryClaim& cl
 
 Task<Result<pb::FollowHistoryResponse>> HistoryService::Follow(const CallContext& context,
                                                                const pb::HistoryClaim& claim) {
+  if (are_claims_incomplete_ && !IsConflicting(core_.GetState(), core_.GetAppliedIndex(), claim))
+    co_return Status(pb::UNAVAILABLE, "the archive nodes have not read their back ends");
+  are_claims_incomplete_ = false;
   FIRN_CO_RETURN_IF_ERROR(co_await WaitForBranch());
   FIRN_CO_RETURN_IF_ERROR(co_await RecordClaim(context.node, claim));
   if (reported_nodes_.insert(context.node).second) node_reported_.NotifyAll();

@@ -29,6 +29,7 @@ class HistoryService {
   const pb::ShardHistory& GetHistory() const { return core_.GetState().header().history(); }
   Task<Status> Execute(pb::HistoryCommand history_command);
   Task<> RunStart(bool is_cold);
+  Task<> WaitForBackends();
   Task<> WaitForReports();
   Task<> WaitForSessions(TimePoint deadline);
   Task<Status> WaitForBranch();
@@ -42,6 +43,7 @@ class HistoryService {
   std::set<uint64_t> reported_sessions_;
   Notifier session_reported_;
   bool has_node_reports_ = false;
+  bool are_claims_incomplete_ = false;  // During WaitForBackends.
   Notifier history_changed_;
   TaskScope tasks_;
 };

@@ -66,6 +66,23 @@ TEST_F(BackendEvidenceTest, StoredVolumeStaysIfTheCatalogIsLostBeforeTheUploadOf
   ExpectRemovalOnlyAfterUpload(name);
 }
 
+TEST_F(BackendEvidenceTest, RemovedVolumeThatALateUploadBringsBackTakesNoCopy) {
+  ArchiveAndStore({{1, 1000}});
+  const auto old_object = *GetStore().GetObjects().find(GetObjectName(1));
+  RetireVolumeOf(1);
+  world.RunFor(2min);
+  const std::string new_name = GetObjectName(1);
+  // Each restart is at another stage of the object's recovery.
+  for (Duration delay = 0s; delay < 30s; delay += 2s) {
+    ASSERT_TRUE(GetStore().GetObjects().insert(old_object).second);
+    world.RunFor(delay);
+    nodes[0]->Restart();
+    world.RunFor(2min);
+    ASSERT_EQ(GetObjectName(1), new_name);
+    ASSERT_TRUE(GetStore().GetObjects().contains(new_name));
+  }
+}
+
 TEST_F(BackendEvidenceTest, CopyInAnAlteredVolumeIsNotConfirmedUntilItIsRebuilt) {
   ArchiveAndStore(MakeObjects(1, 2, 1000));
   world.RunFor(70s);  // The scrubber's pass has ended.
