@@ -14,6 +14,7 @@ import pytest
 
 from support.backends import attach_backend
 from support.cluster import Cluster
+from support.commands import copy_executable
 from support.disk_faults import DiskFaults
 from support.durations import get_own_cpu_seconds, get_test_name, sort_longest_first
 from support.marks import KERNEL_VERSION
@@ -65,7 +66,7 @@ def pytest_runtest_setup(item):
         pytest.skip("--open-bug-deadline has passed")
     random.seed(f"{item.config.getoption('seed')} {get_test_name(item.nodeid)}")
     # Polling threads would take the cores from the other tests. The load tests run with the default.
-    if item.get_closest_marker("load"):
+    if item.get_closest_marker("load") and not item.get_closest_marker("open_bug"):
         os.environ.pop("FIRN_POLL_MICROSECONDS", None)
     else:
         os.environ["FIRN_POLL_MICROSECONDS"] = "0"
@@ -182,11 +183,7 @@ def shared_cluster(request):
 @pytest.fixture(scope="module")
 def run_firn_as(shared_cluster):
     """Uses a copy of the executable, because the build directory may be private."""
-    copy_directory = shared_cluster.scratch_directory / "bin"
-    copy_directory.mkdir()
-    executable = shutil.copy(shared_cluster.binary_directory / "firn", copy_directory)
-    if (libraries := shared_cluster.binary_directory.with_name("lib")).exists():
-        shutil.copytree(libraries, copy_directory.with_name("lib"))
+    executable = copy_executable(shared_cluster, shared_cluster.scratch_directory)
 
     def run_firn(user, *arguments):
         identity = {"user": user.uid, "group": user.gid, "extra_groups": user.groups}

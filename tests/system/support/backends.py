@@ -11,6 +11,7 @@ WRAPPER = """#!/bin/sh
 export FIRN_ARCHIVE_DIRECTORY={directory}/objects FIRN_IMPORT_DIRECTORY={directory}/site
 echo "$*" >>{directory}/calls || exit 1
 [ ! -e {directory}/down ] || {{ echo "the library is offline" >&2; exit 1; }}
+[ ! -e {directory}/hook ] || . {directory}/hook
 while [ "$1" = get ] && [ -e "{directory}/held-$2" ]; do sleep 0.1; done
 case "$1 $2" in
   stat*.volume) [ ! -e {directory}/slow-stat ] || sleep 0.7 ;;
@@ -62,6 +63,10 @@ class CommandBackend:
     def count_volume_downloads(self):
         calls = map(str.split, (self.directory / "calls").read_text().splitlines())
         return sum(call[0] == "get" and call[1].endswith(".volume") for call in calls)
+
+    def set_hook(self, shell_code):
+        """Each later call runs `shell_code` first, with the call's arguments. It may exit."""
+        write_script(self.directory / "hook.new", shell_code).rename(self.directory / "hook")
 
     @contextlib.contextmanager
     def _create_flags(self, *names):

@@ -13,6 +13,8 @@ SYS_IO_URING_ENTER = 426
 OP_POLL_ADD = 6
 OP_READ = 22
 OP_WRITE = 23
+OP_RENAMEAT = 35
+OP_FTRUNCATE = 55
 SQE_IO_LINK = 4
 ENTER_GETEVENTS = 1
 OFFSET_OF_SUBMISSION_ENTRIES = 0x10000000
@@ -57,6 +59,18 @@ class IoUring:
     def write(self, descriptor, data, offset, flags=0):
         return self._run_request(OP_WRITE, descriptor, ctypes.create_string_buffer(data, len(data)), offset, flags)
 
+    def move(self, source_directory, name, target_directory):
+        """Moves the entry `name` between two directory descriptors."""
+        buffer = ctypes.create_string_buffer(name)
+        address = ctypes.addressof(buffer)
+        self._queue_request(OP_RENAMEAT, 0, source_directory, address, address, target_directory, 0)
+        return self._wait_for_request()
+
+    def truncate(self, descriptor, size):
+        """Needs Linux 6.9."""
+        self._queue_request(OP_FTRUNCATE, 0, descriptor, size, 0, 0, 0)
+        return self._wait_for_request()
+
     def write_after_poll(self, descriptor, data, flags):
         """Links the write to a poll of a pipe, so that the kernel issues it within a write(2) to that pipe."""
         read_end, write_end = os.pipe()
@@ -80,6 +94,9 @@ class IoUring:
 
     def _run_request(self, opcode, descriptor, buffer, offset, flags=0):
         self._queue_request(opcode, 0, descriptor, offset, ctypes.addressof(buffer), len(buffer), flags)
+        return self._wait_for_request()
+
+    def _wait_for_request(self):
         assert syscall(SYS_IO_URING_ENTER, self._descriptor, 1, 1, ENTER_GETEVENTS, None, None) == 1
         return self._take_last_result()
 
