@@ -117,6 +117,7 @@ bool WriteAheadLog::StartSegment() {
   segment.header = {used_segments_.empty() ? 1 : used_segments_.back().header.sequence + 1, GetRandom()};
   segment.end_offset = 0;
   used_segments_.push_back(std::move(segment));
+  is_starting_segment_ = true;
   PostToReactor(0, [this] { segment_started_.NotifyAll(); });
   return true;
 }
@@ -132,6 +133,7 @@ void WriteAheadLog::CompleteWrite(Write& write) {
       ++listener->durable_count_;
       if (listener->needs_notice_.exchange(false)) notified_groups.push_back(record.group);
     }
+    if (std::exchange(is_starting_segment_, false)) PostToReactor(0, [this] { segment_started_.NotifyAll(); });
     if (write.segment.end_offset == 0 || std::ranges::any_of(write.records, &QueuedRecord::is_full_state)) {
       ReclaimSegments();
     }

@@ -139,6 +139,7 @@ class WriteAheadLog {
   std::deque<Segment> used_segments_;   // Oldest first.
   std::deque<Segment> spare_segments_;  // Those with records are in the order of their sequence numbers.
   bool is_erasing_segment_ = false;     // Until that is durable, no later spare may be overwritten.
+  bool is_starting_segment_ = false;    // Until its first write is durable, no later spare may be erased.
   bool is_writing_ = false;
   std::atomic<bool> is_out_of_space_ = false;
 

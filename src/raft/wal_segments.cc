@@ -84,6 +84,8 @@ Task<Status> WriteAheadLog::Recover() {
     if (segment.header.sequence != 0) {
       segments_by_sequence.emplace(decoded->header.sequence, std::pair(segment, std::move(decoded->records)));
     } else if (content->size() >= environment_.config.wal_segment_size) {
+      // Its erasure may be only in the page cache.
+      FIRN_CO_RETURN_IF_ERROR(co_await RewritePrefix(*segment.file, kSegmentHeaderSize));
       spare_segments_.push_back(std::move(segment));
     } else {
       FIRN_CO_RETURN_IF_ERROR(co_await disk.RemoveFile(path));  // Its creation was interrupted.
@@ -137,7 +139,8 @@ Task<Status> WriteAheadLog::CreateSegment() {
 std::optional<WriteAheadLog::Segment> WriteAheadLog::TakeSurplusSegment() {
   const std::lock_guard lock(mutex_);
   const size_t file_limit = environment_.config.wal_segment_limit + 2 * kSpareSegmentCount;
-  if (spare_segments_.size() <= kSpareSegmentCount || used_segments_.size() + spare_segments_.size() <= file_limit) {
+  if (is_starting_segment_ || spare_segments_.size() <= kSpareSegmentCount ||
+      used_segments_.size() + spare_segments_.size() <= file_limit) {
     return std::nullopt;
   }
   Segment segment = std::move(spare_segments_.front());

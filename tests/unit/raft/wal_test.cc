@@ -82,6 +82,36 @@ TEST(WalTest, SurplusSegmentsAreRemoved) {
   EXPECT_TRUE(cluster.Commit(1));
 }
 
+// Recovery replays the spares too. After a gap, a replica's records could outlive the record of its deletion.
+TEST(WalTest, CrashWhileSurplusSegmentsAreRemovedLeavesNoGapInTheSequences) {
+  for (uint64_t seed = 1; seed <= 300; ++seed) {
+    const SimClusterOptions options{
+        .seed = seed, .node_count = 1, .voter_count = 1, .group_count = 1, .segment_limit = 40};
+    SimCluster cluster(options);
+    sim::Process& node = cluster.GetNode(1);
+    sim::SimDisk& disk = node.GetDisk();
+    const auto fill_segments_until = [&](FunctionRef<bool()> is_done) {
+      for (int count = 0; count < 1000 && !is_done(); ++count) {
+        cluster.Propose(1, options.segment_size / 2);
+        cluster.GetWorld().RunFor(1ms);
+      }
+      return is_done();
+    };
+    ASSERT_TRUE(fill_segments_until([&] { return disk.ListAllFiles().size() >= 30; }));
+    node.GetEnvironment().config.wal_segment_limit = 2;
+    ASSERT_TRUE(fill_segments_until([&] { return disk.ListAllFiles().size() < 26; }));
+    cluster.GetWorld().RunFor(cluster.GetWorld().GetRandom().GetDuration(0s, 2ms));
+
+    node.Crash();
+
+    std::set<uint64_t> sequences;
+    for (const std::string& path : disk.ListAllFiles())
+      sequences.insert(DecodeSegment(disk.FindFile(path)->GetVisible().Read(0, kSegmentHeaderSize))->header.sequence);
+    sequences.erase(0);
+    ASSERT_EQ(*sequences.rbegin() - *sequences.begin() + 1, sequences.size()) << "seed " << seed;
+  }
+}
+
 TEST(WalTest, FullDiskKeepsWorkingByRecycling) {
   SimCluster cluster({.segment_limit = 100});
   ASSERT_TRUE(cluster.Commit(2));
