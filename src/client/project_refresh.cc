@@ -34,6 +34,8 @@ Task<Result<Fid>> RefreshProject(ShardRouter& router, Fid directory, TimePoint d
     if (!(co_await router.Call(GetShard(fid), methods::kInheritProject, request, deadline)).ok())
       co_return pb::UNAVAILABLE;
   }
+  // The directory may have become a project of its own meanwhile, and then has inherited nothing.
+  if (stored_projects.front().second != project) co_return co_await RefreshProject(router, directory, deadline);
   co_return project;
 }
 
