@@ -36,8 +36,8 @@ Without a majority, the leader cannot know whether it is right. Halting would tu
 has nothing deleted. It also sends no checkpoint to a third replica, which would then vote for it. Withholding the chunk events altogether
 would have stopped repairs, so only the removals are dropped, and an inventory comparison finds those chunks later.
 
-One case remains. A leader that has diverged unnoticed can copy its state to a lagging follower, and outvote the right replica. That is why an
-outvoted store is kept as `shard-N.corrupt`.
+A leader that had diverged unnoticed could copy its state to a lagging follower, and outvote the right replica. That is why an outvoted store is kept as
+`shard-N.corrupt`. [A later change](outcome-comparison.md) has closed that case, and added the running hash that the first table rejects.
 
 ## A replica that aborts before the check
 

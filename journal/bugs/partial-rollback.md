@@ -40,5 +40,22 @@ the result needs the restrictions of every directory that has a name for the ino
 | Compare the inode's ctime with the time of the rollback | Not built. It rests on the clocks of two shards |
 | Compare the recorded directories. Chosen | A list that is only incomplete, as in files of 0.2.0, costs two more scans and changes nothing |
 
-No fix is possible for a lost `chmod` of a directory, or a move of one whose inode and both parents are rolled back. The surviving shards are then byte for byte those of a history
-without that call. The only safe result would close all content that has changed below any directory of the shard, the root included.
+## A lost `chmod` or move of a directory exposed what other shards kept
+
+**Found by** a model's reading of this entry, which called the case impossible: the surviving shards are byte for byte those of a history without that call.
+That is so, but the storage nodes are not. They witness the position, and it can say more than a count.
+
+| Option | Outcome |
+| --- | --- |
+| Close all content that has changed below any directory of the shard | Not built. It rests on the clocks of two shards, and closes all recent work after any rollback |
+| Send each directory's new permissions to the witnesses | Not built. A position would have no bound, and a move depends on a path that the shard does not know |
+| The position counts the changes that may close a directory, and lists the last 32 directories. Chosen | The difference of the counts tells exactly how many were lost |
+
+**Fix.** `firn accept-history` takes the bits for the group and for others from each listed directory, and gives one to root whose owner may have changed. If more changes were lost than any witness lists,
+it closes the root directory instead of guessing. The report names each as `closed`.
+
+**Cost.** Up to 256 bytes in the shard's header. A directory that was only moved between public parents is closed too. It covers the changes from feature level 10 on.
+
+**What remains.** A change without a witness, and a shard that has served on the old disks and closed directories of its own before it halted, which hides as many of the lost changes.
+
+**Tests.** `test_directory_whose_restriction_is_rolled_back_is_closed` and `test_root_is_closed_if_no_witness_names_all_restricted_directories`.

@@ -3,6 +3,21 @@
 #include "backup/reconcile.h"
 
 namespace firn::backup {
+namespace {
+
+// Another shard may have kept what was written below a directory after a lost change had closed it.
+Task<Status> CloseRestrictedDirectories(RecoveryRun& run) {
+  if (run.GetStates().size() == 1) co_return Status();
+  std::map<ShardId, pb::RecoveryCommand::Reconcile> commands;
+  for (const auto& [shard, state] : run.GetStates()) {
+    for (const uint64_t directory : state.restricted_directories()) commands[shard].add_closed_directories(directory);
+    if (state.unknown_restriction_count() != 0) commands[GetShard(kRootFid)].add_closed_directories(kRootFid);
+  }
+  for (auto& [shard, command] : commands) FIRN_CO_RETURN_IF_ERROR(co_await run.Reconcile(shard, std::move(command)));
+  co_return Status();
+}
+
+}  // namespace
 
 Task<Result<std::vector<ShardId>>> AcceptHistory(Network& network, const ClusterConfig& config,
                                                  bool allows_empty_shards, Report& report) {
@@ -38,6 +53,7 @@ Task<Result<std::vector<ShardId>>> AcceptHistory(Network& network, const Cluster
   // Only the files whose content is gone take a newer copy.
   FIRN_CO_RETURN_IF_ERROR(co_await VerifyFiles(run, 0));
   FIRN_CO_RETURN_IF_ERROR(co_await AdoptCopies(run));
+  FIRN_CO_RETURN_IF_ERROR(co_await CloseRestrictedDirectories(run));
   FIRN_CO_RETURN_IF_ERROR(co_await RepairPartitions(run));
   FIRN_CO_RETURN_IF_ERROR(co_await RepairNames(run));
   FIRN_CO_RETURN_IF_ERROR(co_await ResolveFindings(run));

@@ -96,6 +96,7 @@ class Session {
   // Lists `fid` in PollRequest.pending_unlocks until the task is cancelled.
   Task<> ReportPendingUnlock(Fid fid);
 
+  void AddPosition(const pb::HistoryPosition& position) { positions_.AddPosition(position); }
   LeaseCache& GetCache() { return cache_; }
   SessionHandles& GetHandles() { return handles_; }
   LayoutWatch::Registry& GetLayoutWatches() { return layout_watches_; }

@@ -21,6 +21,8 @@ Fid FindRemovedFile(const pb::Mutation& mutation) {
 
 SessionPool::SessionPool(ShardRouter& router, const ClusterConfig& config, const ClientOptions& options)
     : context_{.router = router, .config = config, .options = options} {
+  router.SetPositionCallback(
+      [this](ShardId shard, const pb::HistoryPosition& position) { GetShardSession(shard).AddPosition(position); });
   if (options.observer != nullptr) tasks_.Spawn(ReportKnownInodes());
 }
 

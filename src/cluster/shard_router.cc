@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "cluster/response_trailer.h"
+
 namespace firn {
 namespace {
 
@@ -122,6 +124,11 @@ Task<Status> ShardRouter::FindShard(ShardId shard, TimePoint deadline) {
     is_latest = co_await maps_.FetchLatestMap();
   }
   co_return Status();
+}
+
+void ShardRouter::ReportPosition(ShardId shard, google::protobuf::Message& response) {
+  const std::optional<pb::HistoryPosition> position = TakePosition(response);
+  if (position && report_position_) report_position_(shard, *position);
 }
 
 Task<Status> ShardRouter::PrepareRetry(CallState& call, const Status& error) {

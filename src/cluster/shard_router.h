@@ -8,6 +8,7 @@
 #include "cluster/map_client.h"
 #include "cluster/map_methods.h"
 #include "cluster/reachability.h"
+#include "proto/history.pb.h"
 #include "proto/meta.pb.h"
 #include "rpc/method.h"
 
@@ -54,11 +55,17 @@ class ShardRouter {
       if ((result.ok() && attempt_timeout <= kDefaultAttemptTimeout) || result.code() == pb::NOT_LEADER) {
         congestion_.RecordAnswer(GetNow() - now, GetNow());
       }
+      if (result.ok()) ReportPosition(shard, *result);
       if (result.ok() && (!accept_response || accept_response(*result))) co_return result;
       if (result.ok() && GetNow() < deadline) continue;
       if (result.ok()) result = Status(pb::UNAVAILABLE, "the request arrived after its deadline");
       FIRN_CO_RETURN_IF_ERROR(co_await PrepareRetry(call, result.status()));
     }
+  }
+
+  // `callback` gets each position that a response carries; see cluster/response_trailer.h.
+  void SetPositionCallback(Function<void(ShardId, const pb::HistoryPosition&)> callback) {
+    report_position_ = std::move(callback);
   }
 
   // Stops calling `node` directly until it answers a probe, as after a call to it that has timed out.
@@ -121,6 +128,8 @@ class ShardRouter {
   // meanwhile.
   Task<> WaitUntilExtensionEnds(const CallState& call);
 
+  void ReportPosition(ShardId shard, google::protobuf::Message& response);
+
   // Sets the node and the follower of the next attempt.
   void ChooseRoute(CallState& call);
   void UpdateRoute(const CallState& call, const Status& error);
@@ -133,6 +142,7 @@ class ShardRouter {
 
   Network& network_;
   MapClient maps_;
+  Function<void(ShardId, const pb::HistoryPosition&)> report_position_;
   CongestionDetector congestion_;
   ReachabilityTable reachability_{network_, congestion_};
   std::vector<NodeId> leaders_;                                     // By group: the node to try next.

@@ -61,13 +61,13 @@ void SetAccessAcl(std::string_view acl, pb::Attributes& attributes) {
   attributes.set_access_acl(entries.size() > 3 ? std::string(acl) : std::string());
 }
 
-void InheritAcl(const pb::Attributes& parent, uint32_t umask, pb::Attributes& attributes) {
+void InheritAcl(std::string_view default_acl, uint32_t umask, pb::Attributes& attributes) {
   if (S_ISLNK(attributes.mode())) return;
-  if (parent.default_acl().empty()) return attributes.set_mode(attributes.mode() & ~(umask & ACCESSPERMS));
+  if (default_acl.empty()) return attributes.set_mode(attributes.mode() & ~(umask & ACCESSPERMS));
   const uint32_t requested_mode = attributes.mode();
-  SetAccessAcl(parent.default_acl(), attributes);
+  SetAccessAcl(default_acl, attributes);
   attributes.set_mode(attributes.mode() & requested_mode);
-  if (S_ISDIR(requested_mode)) attributes.set_default_acl(parent.default_acl());
+  if (S_ISDIR(requested_mode)) attributes.set_default_acl(std::string(default_acl));
 }
 
 }  // namespace firn

@@ -29,7 +29,7 @@ std::string GetAccessAcl(const pb::Attributes& attributes);
 // Sets the permission bits of the mode from the valid `acl`, and keeps the ACL if the mode cannot express it.
 void SetAccessAcl(std::string_view acl, pb::Attributes& attributes);
 
-// Limits the mode of a new inode by its parent's default ACL or, if there is none, by `umask`.
-void InheritAcl(const pb::Attributes& parent, uint32_t umask, pb::Attributes& attributes);
+// Limits the mode of a new inode by its parent's `default_acl` or, if that is empty, by `umask`.
+void InheritAcl(std::string_view default_acl, uint32_t umask, pb::Attributes& attributes);
 
 }  // namespace firn

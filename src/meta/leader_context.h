@@ -28,6 +28,10 @@ class LeaderContext {
   // While it is true, no chunk or archive copy may be called garbage or purged. See raft::Replica::IsDisputed.
   virtual bool IsDisputed() const = 0;
 
+  // Calls `read` at once, and waits until a majority has the records that it has read from GetState. If they differ,
+  // the term ends. Use it before an answer on which data is destroyed or archived.
+  virtual Task<> ConfirmReads(FunctionRef<void()> read) = 0;
+
   // Proposes `command` at once, and returns its result as soon as it is applied. An error means that it was not
   // proposed. Leases that it invalidates are revoked in the background, and reads of those keys wait for that.
   virtual Task<Result<pb::CommandResult>> Execute(pb::Command command) = 0;

@@ -5,9 +5,11 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "cluster/response_trailer.h"
 #include "io/future.h"
 #include "meta/leader_context.h"
 #include "meta/request_forwarder.h"
+#include "meta/server/read_confirmer.h"
 #include "rpc/server.h"
 
 namespace firn::meta {
@@ -20,6 +22,8 @@ class LeaderDispatcher {
   struct Route {
     Target* target;
     TaskScope* term_tasks;
+    ReadConfirmer* read_confirmer = nullptr;      // If set, it may delay the reply.
+    const ShardState* witnessed_state = nullptr;  // If set, the response carries its position.
   };
   // Fails with NOT_LEADER if this node does not lead the shard `context.reactor_key`.
   using RouteFinder = std::function<Result<Route>(const CallContext& context)>;
@@ -43,18 +47,23 @@ class LeaderDispatcher {
   static Task<Result<Response>> Dispatch(Result<Route> route, Handler handler, CallContext context, Request& request) {
     if (!route.ok()) co_return route.status();
     Future<Result<Response>> future;
-    route->term_tasks->Spawn(RunInTerm(*route->target, handler, context, std::move(request), future));
+    route->term_tasks->Spawn(RunInTerm(*route, handler, context, std::move(request), future));
     co_return co_await future.Take();
   }
 
   template <typename Response, typename Handler, typename Request>
-  static Task<> RunInTerm(Target& target, Handler handler, CallContext context, Request request,
+  static Task<> RunInTerm(Route route, Handler handler, CallContext context, Request request,
                           Future<Result<Response>> future) {
     const absl::Cleanup report_cancellation = [&future] {
       if (future.IsReady()) return;
       future.Set(Status(pb::TIMED_OUT, "the leader's term ended during the request", ShardRouter::kTermEnded));
     };
-    future.Set(co_await std::invoke(handler, target, context, request));
+    Result<Response> response = co_await std::invoke(handler, *route.target, context, request);
+    if (route.witnessed_state != nullptr && response.ok())
+      AppendPosition(route.witnessed_state->header().history().position(), *response);
+    if (route.read_confirmer != nullptr && route.read_confirmer->MustDelayReplies())
+      co_await route.read_confirmer->WaitForConfirmation();
+    future.Set(std::move(response));
   }
 
   RpcServer& server_;

@@ -8,6 +8,7 @@
 #include "meta/namespace/change_history.h"
 #include "meta/namespace/clean_layout.h"
 #include "meta/namespace/import.h"
+#include "meta/namespace/inheritance.h"
 #include "meta/namespace/inode_operations.h"
 #include "meta/namespace/partition_steps.h"
 #include "meta/namespace/plan.h"
@@ -86,12 +87,12 @@ ShardStateMachine::Outcome ShardStateMachine::Apply(uint64_t index, pb::Command&
       RestartChangeLog(state_);
       RestartClasses(state_);
     }
-  } else if (IsRecovering(state_) && !command.has_history()) {
+  } else if (IsRecovering(state_) && !command.has_history() && !command.has_compare_records()) {
     outcome.result.set_error(pb::UNAVAILABLE);  // It was proposed before the restore began.
   } else {
     outcome.result = ApplyCommand(command);
   }
-  outcome.effects = state_.FinishEntry(batch);
+  outcome.effects = state_.FinishEntry(batch, outcome.result);
   if (outcome.is_reloaded) Reload();
   return outcome;
 }
@@ -203,7 +204,7 @@ pb::CommandResult ShardStateMachine::ApplyMutation(pb::MutateCommand& command) {
   pb::CommandResult result;
   if (IsChangeLogEnabled(state_)) state_.set_change_author(sessions_.GetChangeAuthor(command));
   ApplyNewMutation(command, result);
-  if (result.blocking_intent() != 0) return result;
+  if (result.blocking_intent() != 0 || result.is_plan_outdated()) return result;
   if (result.error() == pb::OK && command.has_decision()) {
     state_.Put(MakeDecisionKey(command.decision().transaction()), command.decision().SerializeAsString());
   }
@@ -300,6 +301,8 @@ void ShardStateMachine::ApplyLocalSteps(const pb::Credentials& caller, Steps& st
                                         pb::CommandResult& result) {
   result.set_blocking_intent(intents_.FindConflict(steps));
   if (result.blocking_intent() != 0) return;
+  result.set_is_plan_outdated(IsInheritanceOutdated(state_, steps));
+  if (result.is_plan_outdated()) return result.set_error(pb::UNAVAILABLE);
   CheckUndelete(state_, intents_.GetIntents(), caller, steps, check_results);
   CheckSteps(state_, caller, steps, check_results);
   CheckPreparedProjectMoves(state_, intents_.GetIntents(), steps, check_results);

@@ -11,6 +11,7 @@ using namespace std::string_view_literals;
 
 constexpr std::string_view kPositionKey = "\0position"sv;
 constexpr std::string_view kMembershipKey = "\0membership"sv;
+constexpr std::string_view kDisputeKey = "\0dispute"sv;
 constexpr uint8_t kFormatVersion = 1;
 constexpr size_t kPositionSize = 2 * sizeof(uint64_t);
 
@@ -44,6 +45,17 @@ void PutAppliedPosition(WriteBatch& batch, LogPosition position) {
 
 void PutMembership(WriteBatch& batch, const pb::Membership& membership) {
   batch.Put(std::string(kMembershipKey), membership.SerializeAsString());
+}
+
+std::optional<pb::DisputeRecord> LoadDispute(const KeyValueReader& store) {
+  const std::optional<std::string> value = store.Get(kDisputeKey);
+  return value ? std::optional(ParseStored<pb::DisputeRecord>(*value)) : std::nullopt;
+}
+
+void StoreDispute(KeyValueStore& store, const std::optional<pb::DisputeRecord>& dispute) {
+  WriteBatch batch;
+  dispute ? batch.Put(std::string(kDisputeKey), dispute->SerializeAsString()) : batch.Delete(std::string(kDisputeKey));
+  store.Write(batch);
 }
 
 void ClearForCheckpoint(KeyValueStore& store) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string_view>
 
 #include "io/key_value_store.h"
@@ -16,6 +17,10 @@ Result<AppliedState> LoadAppliedState(const KeyValueReader& store);
 
 void PutAppliedPosition(WriteBatch& batch, LogPosition position);
 void PutMembership(WriteBatch& batch, const pb::Membership& membership);
+
+// Absent unless the replica is disputed. See StateChecker.
+std::optional<pb::DisputeRecord> LoadDispute(const KeyValueReader& store);
+void StoreDispute(KeyValueStore& store, const std::optional<pb::DisputeRecord>& dispute);
 
 // Deletes the state machine's keys, and marks the store as invalid until the next PutAppliedPosition.
 void ClearForCheckpoint(KeyValueStore& store);

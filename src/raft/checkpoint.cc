@@ -53,7 +53,8 @@ Task<bool> DeliverPage(Network& network, Destination destination, const Core& co
 
 Task<Status> SendCheckpoint(Network& network, Destination destination, const Core& core,
                             const pb::CheckpointHeader& header, const KeyValueReader& snapshot,
-                            std::shared_ptr<CheckpointVerifier> verifier, uint64_t page_size) {
+                            std::shared_ptr<CheckpointVerifier> verifier, Verification& verification,
+                            Task<bool> confirm_state, uint64_t page_size) {
   auto page = std::make_shared<pb::CheckpointPage>();
   co_await ReadPage(snapshot, std::string(kFirstStateMachineKey), page_size, page, verifier);
   CheckpointPacer pacer;
@@ -66,7 +67,10 @@ Task<Status> SendCheckpoint(Network& network, Destination destination, const Cor
     TaskScope read;
     if (page->pairs().empty()) {
       FIRN_CO_RETURN_IF_ERROR(verifier->Verify());
+      verification.has_copy_ended = true;
+      if (!co_await confirm_state) co_return Status();
     } else {
+      verification.copied_bytes += page->ByteSizeLong();
       read.Spawn(ReadPage(snapshot, page->pairs().rbegin()->key() + '\0',
                           is_urgent ? kUrgentPageFactor * page_size : page_size, next_page, verifier));
     }

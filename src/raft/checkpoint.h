@@ -12,10 +12,12 @@ namespace firn::raft {
 
 // Sends `snapshot` to `destination`, one page of about `page_size` bytes at a time, until the follower has installed
 // it or `core` has abandoned the transfer. The reactor key is the group. If `verifier` fails, so does this, and the
-// follower does not get the last page. While Core::IsCheckpointUrgent, the pages are larger and have no pauses.
+// follower does not get the last page. That page also waits for `confirm_state`, which returns false to end the
+// transfer. While Core::IsCheckpointUrgent, the pages are larger and have no pauses.
 Task<Status> SendCheckpoint(Network& network, Destination destination, const Core& core,
                             const pb::CheckpointHeader& header, const KeyValueReader& snapshot,
-                            std::shared_ptr<CheckpointVerifier> verifier, uint64_t page_size);
+                            std::shared_ptr<CheckpointVerifier> verifier, Verification& verification,
+                            Task<bool> confirm_state, uint64_t page_size);
 
 // Writes the pages of a checkpoint into a follower's store, in place. A crash leaves the store marked as invalid.
 class CheckpointReceiver {

@@ -56,6 +56,8 @@ void Core::Receive(NodeId sender, pb::RaftMessage& message, TimePoint now) {
     if (IsLeader()) ReceiveAppendResponse(sender, message, now);
   } else if (message.has_vote_response()) {
     ReceiveVoteResponse(sender, message, now);
+  } else if (message.has_outcome_request()) {
+    commit_index_ = std::max(commit_index_, std::min(message.outcome_request().last_index(), session_.matched_index));
   } else if (message.has_timeout_now() && !IsLeader() && CanCampaign()) {
     StartElection(term_ + 1, /*is_transfer=*/true, now);
   }

@@ -79,6 +79,9 @@ class Core {
   void SetAbsentVoter(NodeId node) { absent_voter_ = node; }
   Status TransferLeadership(NodeId target, TimePoint now);
   Status Resign(NodeId target, TimePoint now);
+  // Tells the followers the commit index now.
+  void RequestHeartbeats();
+  void StepDown(TimePoint now) { BecomeFollower(now); }
   void SetImpaired(bool is_impaired) { is_impaired_ = is_impaired; }
   void SetSuspended(bool is_suspended, TimePoint now);
   Status ForceElection(std::vector<NodeId> lost_voters, TimePoint now);
@@ -95,6 +98,9 @@ class Core {
   TimePoint GetTimerDeadline() const { return IsLeader() ? next_tick_ : std::min(next_tick_, election_deadline_); }
   // The entries up to here may be applied.
   uint64_t GetApplicableIndex() const { return is_installing_ ? 0 : commit_index_; }
+
+  // A message without a body.
+  OutgoingMessage MakeMessage(NodeId destination) const;
 
   // Succeeds on a current follower whose log is the leader's, and has no record to take. The next input must be
   // EndDelegation, followed by ReceiveWrittenAppend for each request that the delegate has written.
@@ -116,6 +122,13 @@ class Core {
   bool IsCheckpointUrgent(const pb::CheckpointHeader& header) const;
   void EndCheckpoint(NodeId follower, const pb::CheckpointHeader& header);
 
+  // Of the other voters, on the leader.
+  struct VoterCounts {
+    size_t with_state = 0;  // They answer, and can help to commit without a checkpoint.
+    size_t silent = 0;
+  };
+  VoterCounts CountVoters(TimePoint now) const;
+
   // Checkpoints, on the follower. After kBegin the store is invalid until CompleteInstallation.
   CheckpointAction ReceiveCheckpoint(const pb::CheckpointHeader& header);
   void CompleteInstallation(const pb::CheckpointHeader& header);
@@ -129,6 +142,8 @@ class Core {
   // On the leader, the index of the first entry of its term.
   uint64_t GetTermStartIndex() const { return term_start_index_; }
   uint64_t GetPredecessorTerm() const { return predecessor_term_; }
+  // On the leader, for another member.
+  uint64_t GetMatchedIndex(NodeId node) const { return peers_.at(node).matched_index; }
   NodeId GetLeader() const { return leader_; }
   const Log& GetLog() const { return log_; }
   const pb::Membership& GetMembership() const { return memberships_.rbegin()->second; }
@@ -208,7 +223,6 @@ class Core {
   };
 
   // core.cc
-  OutgoingMessage MakeMessage(NodeId destination) const;
   pb::RaftMessage& AddMessage(NodeId destination) { return messages_.emplace_back(MakeMessage(destination)).message; }
   void AdvanceTerm(uint64_t term, TimePoint now);
   void BecomeFollower(TimePoint now);

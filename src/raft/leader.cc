@@ -82,6 +82,10 @@ void Core::HandleLeaderTick(Duration lateness, TimePoint now) {
   if (live_count < GetMajority()) BecomeFollower(now);
 }
 
+void Core::RequestHeartbeats() {
+  for (auto& [node, peer] : peers_) peer.needs_heartbeat = true;
+}
+
 bool Core::CountsAsLive(const Peer& peer, TimePoint now) const {
   return peer.contact_time + kQuorumTimeout > now && (peer.incarnation == 0 || peer.is_current || peer.is_confirmed);
 }

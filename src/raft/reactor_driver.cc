@@ -46,8 +46,9 @@ void ReactorDriver::StartServing() {
                     [this](const CallContext&, pb::CheckpointPage& page) { return InstallCheckpointPage(page); });
   server_->Register(methods::kForceElection,
                     [this](const CallContext&, pb::ForceElectionRequest& request) { return ForceElection(request); });
-  server_->Register(methods::kGetStateDigest,
-                    [this](const CallContext&, pb::StateDigestRequest& request) { return GetStateDigest(request); });
+  server_->Register(methods::kGetStateDigest, [this](const CallContext& context, pb::StateDigestRequest& request) {
+    return GetStateDigest(context.node, request);
+  });
 }
 
 void ReactorDriver::Post(Function<void()> callback) {
@@ -89,6 +90,8 @@ void ReactorDriver::Flush() {
   outbox_.SendBatches();
   wal_.StartWriting();
   call_replicas(&ReplicaDriver::ApplyCommittedEntries);
+  call_replicas(&ReplicaDriver::QueueOutcomeMessages);
+  outbox_.SendBatches();
 }
 
 void ReactorDriver::DeliverMessage(NodeId sender, pb::RaftMessage& message) {
@@ -120,10 +123,10 @@ Task<Result<pb::Empty>> ReactorDriver::ForceElection(const pb::ForceElectionRequ
   co_return pb::Empty();
 }
 
-Task<Result<pb::StateDigest>> ReactorDriver::GetStateDigest(const pb::StateDigestRequest& request) {
+Task<Result<pb::StateDigest>> ReactorDriver::GetStateDigest(NodeId caller, const pb::StateDigestRequest& request) {
   const Result<ReplicaDriver*> replica = FindReplica(request.group());
   FIRN_CO_RETURN_IF_ERROR(replica);
-  co_return (*replica)->GetChecker().HandleRequest(request);
+  co_return (*replica)->GetChecker().HandleRequest(caller, request);
 }
 
 }  // namespace firn::raft

@@ -49,7 +49,7 @@ class ReactorDriver {
   Result<ReplicaDriver*> FindReplica(GroupId group);
   Task<Result<pb::CheckpointPageResponse>> InstallCheckpointPage(pb::CheckpointPage& page);
   Task<Result<pb::Empty>> ForceElection(const pb::ForceElectionRequest& request);
-  Task<Result<pb::StateDigest>> GetStateDigest(const pb::StateDigestRequest& request);
+  Task<Result<pb::StateDigest>> GetStateDigest(NodeId caller, const pb::StateDigestRequest& request);
 
   const Reactor reactor_;
   WriteAheadLog& wal_;

@@ -22,6 +22,18 @@ class CheckpointVerifier {
   virtual Status Verify() const { return {}; }
 };
 
+// How far a majority has confirmed a replica's store, by the state checks after start_index.
+struct Verification {
+  uint64_t start_index = 0;
+  std::string cursor;
+  uint64_t confirmed_bytes = 0;
+  bool is_complete = false;
+  // Set by whoever copies the store meanwhile. The checks follow that copy, so they have its pace and its cached
+  // blocks.
+  uint64_t copied_bytes = 0;
+  bool has_copy_ended = true;
+};
+
 // What a replica drives. All calls come from the replica's event loop, and never from inside a call to the replica.
 // Keys that start with a zero byte belong to the replica; a checkpoint is the store's whole content.
 class StateMachine {
@@ -32,6 +44,14 @@ class StateMachine {
   // command's changes and write it to the store before returning. After a crash, entries are applied again from the
   // index that the store holds.
   virtual void Apply(uint64_t index, std::string_view command, WriteBatch& batch) = 0;
+
+  // A hash of the writes and results of all commands so far, which is part of the store. While it is 0, the replicas
+  // do not compare their outcomes.
+  virtual uint64_t GetOutcomeHash() const { return 0; }
+
+  // While leading, follows Apply at once if a majority has the same outcome hash. Otherwise StopLeading does. So no
+  // effect of a command may leave the state machine before this call.
+  virtual void PublishOutcome() {}
 
   // The store's content has been replaced by a checkpoint. Never called while leading.
   virtual void Reload() = 0;
@@ -96,7 +116,7 @@ class Replica {
   // the group must store nothing that matters until each of its other voters has been current.
   virtual void SetAbsentVoter(NodeId node) = 0;
 
-  // True on a leader whose voters all answer and have caught up.
+  // True on a leader whose voters all answer and have caught up and, if it IsVerified, are so too.
   virtual bool AreAllVotersCurrent() = 0;
 
   // On the leader, the term of the log entry before its own first one. It is 0 if all who elected it had restarted, in
@@ -108,6 +128,11 @@ class Replica {
   virtual bool IsDisputed() const = 0;
   // True once a majority has another state. The replica is then suspended for good, and its host must replace it.
   virtual bool IsDiverged() const = 0;
+  // True once a majority has confirmed the whole store since this replica's start and its last dispute. Without
+  // regular state checks, the start counts as that.
+  virtual bool IsVerified() const = 0;
+  // On the leader, has the voters compare their whole stores for a copy, for as long as the result is referenced.
+  virtual std::shared_ptr<Verification> StartVerification() = 0;
 
   virtual uint64_t GetAppliedIndex() const = 0;
   virtual NodeId GetLeaderHint() const = 0;

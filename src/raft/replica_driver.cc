@@ -22,6 +22,9 @@ constexpr uint64_t kMaxDeferredEntries = 128;
 constexpr uint64_t kPageDivisor = 256;
 
 constexpr Duration kCorruptCheckpointDelay = 5s;
+constexpr Duration kVerificationPollInterval = 10ms;
+// The checks may need the very checkpoint that waits for them, as when another voter's disk is full.
+constexpr Duration kVerificationStallTimeout = 10s;
 
 }  // namespace
 
@@ -53,6 +56,7 @@ Task<Result<std::unique_ptr<Replica>>> ReplicaDriver::Start(Environment& environ
   Result<DurableState> durable = wal.Attach(core_options.group, *replica);
   FIRN_CO_RETURN_IF_ERROR(durable);
   replica->applied_index_ = replica->synced_index_ = applied->position.index;
+  replica->outcomes_.Reset(applied->position.index, replica->options_.state_machine->GetOutcomeHash());
   replica->core_.emplace(core_options, std::move(*durable), std::move(*applied), GetNow());
   replica->receiver_.emplace(*replica->core_, store, [driver = replica.get()] { driver->HandleInstalledCheckpoint(); });
   reactor.AddReplica(core_options.group, *replica);
@@ -111,6 +115,12 @@ void ReplicaDriver::StepTowardMembership(const std::vector<NodeId>& voters, uint
   core_->StepTowardMembership(voters, epoch, may_transfer, GetNow());
 }
 
+bool ReplicaDriver::AreAllVotersCurrent() {
+  const auto is_unverified = [this](NodeId voter) { return outcomes_.IsUnverified(voter); };
+  return IsLeading() && core_->AreAllVotersCurrent(GetNow()) &&
+         (!IsVerified() || std::ranges::none_of(core_->GetMembership().voters(), is_unverified));
+}
+
 void ReplicaDriver::SetSuspended(bool is_suspended) {
   ReclaimAppends();
   ScheduleFlush();
@@ -123,6 +133,7 @@ Status ReplicaDriver::ForceElection(const pb::ForceElectionRequest& request) {
                fmt::join(lost_voters, ", "));
   ReclaimAppends();
   ScheduleFlush();
+  was_election_forced_ = true;
   if (request.are_removed()) return core_->DropRemovedVoters(lost_voters, GetNow());
   return core_->ForceElection(std::move(lost_voters), GetNow());
 }
@@ -136,6 +147,8 @@ pb::ReplicaStatus ReplicaDriver::GetStatus() const {
   status.set_applied_index(applied_index_);
   status.set_is_current(core_->IsCurrent() && !core_->IsLagging(loop_.GetNow()) && !wal_.IsFull());
   status.set_wait_reason(core_->GetWaitReason(loop_.GetNow()));
+  if (core_->IsLeader() && !IsLeading() && status.wait_reason().empty())
+    status.set_wait_reason("the new leader waits for a majority to have its state");
   *status.mutable_membership() = core_->GetMembership();
   status.set_is_membership_committed(applied_index_ >= core_->GetMembershipIndex());
   checker_.FillStatus(status);
@@ -146,6 +159,13 @@ void ReplicaDriver::Receive(NodeId sender, pb::RaftMessage& message) {
   ReclaimAppends();
   core_->SetDiskFull(wal_.IsFull());
   core_->Receive(sender, message, GetNow());
+  if (message.term() == core_->GetTerm()) {
+    if (message.has_outcome_request()) outcome_request_ = message.outcome_request();
+    if (message.has_outcome_report() && elected_term_ == message.term() &&
+        outcomes_.AddReport(sender, message.outcome_report())) {
+      checker_.RequestCheck();
+    }
+  }
   ScheduleFlush();
 }
 
@@ -178,7 +198,13 @@ pb::CheckpointPageResponse ReplicaDriver::ReceiveCheckpointPage(pb::CheckpointPa
 
 void ReplicaDriver::HandleTimer() {
   ReclaimAppends();
-  core_->HandleTimer(GetNow());
+  const TimePoint now = GetNow();
+  core_->HandleTimer(now);
+  // A new leader needs only the followers' latest hashes, and lets the state checks run meanwhile.
+  const bool is_unconfirmable =
+      IsLeading() && IsWaitingForOutcomes() && outcomes_.IsNextEntryUnconfirmable(core_->GetMembership());
+  unconfirmable_since_ = is_unconfirmable ? std::min(unconfirmable_since_, now) : kNoDeadline;
+  if (unconfirmable_since_ < now - kQuorumTimeout) core_->StepDown(now);
   ScheduleFlush();
 }
 
@@ -195,7 +221,11 @@ void ReplicaDriver::QueueOutput() {
   if (durable_count > 0) core_->HandleDurableRecords(durable_count, now);
   if (std::optional<pb::WalRecord> record = core_->TakeRecord(now))
     wal_.Append(std::move(*record), core_->TakeAcknowledgement());
-  for (OutgoingMessage& outgoing : core_->TakeMessages(now)) reactor_.QueueMessage(std::move(outgoing));
+  for (OutgoingMessage& outgoing : core_->TakeMessages(now)) {
+    if (outgoing.message.has_append_response() && !outgoing.message.append_response().is_rejected())
+      AddOutcomeReport(applied_index_, outgoing.message);
+    reactor_.QueueMessage(std::move(outgoing));
+  }
   reactor_.ScheduleTimer(core_->GetTimerDeadline());
   if (core_->IsWaitingForDisk() && !RequestDurableNotice()) ScheduleFlush();
   if (std::optional<AppendDelegation> delegation = core_->DelegateAppends())
@@ -205,28 +235,28 @@ void ReplicaDriver::QueueOutput() {
 void ReplicaDriver::ApplyCommittedEntries() {
   const TimePoint slice_end = GetNow() + kApplyTimeSlice;
   const bool has_term_ended = leading_term_ != 0 && !IsLeading();
-  // Entries of the ended term come first, so that a transfer leaves no proposal with an unknown outcome.
-  for (int count = 0; applied_index_ < core_->GetApplicableIndex(); ++count) {
+  // Entries of the ended term come first, so that a transfer leaves few proposals with an unknown outcome.
+  for (int count = 0; applied_index_ < core_->GetApplicableIndex() && !IsWaitingForOutcomes(); ++count) {
     if (count == kMaxEntriesPerFlush) return ScheduleFlush();
-    if (leading_term_ != 0 && core_->GetLog().GetEntry(applied_index_ + 1).term() != leading_term_) break;
+    const pb::LogEntry& entry = core_->GetLog().GetEntry(applied_index_ + 1);
+    if (leading_term_ != 0 && entry.term() != leading_term_) break;
     if (count > 0 && !has_term_ended && core_->GetApplicableIndex() - applied_index_ <= kMaxDeferredEntries &&
         GetNow() >= slice_end) {
       ScheduleFlush();
       break;
     }
+    const bool is_compared = outcomes_.IsEnabled();
     ApplyNextEntry();
+    if (leading_term_ == 0 || !entry.has_command()) continue;
+    if (is_compared && !outcomes_.IsAgreed(core_->GetMembership())) {
+      spdlog::error("shard {}: entry {} has another outcome on a follower, so this replica stops leading",
+                    options_.group, applied_index_);
+      if (IsLeading()) core_->StepDown(GetNow());
+      break;
+    }
+    options_.state_machine->PublishOutcome();
   }
-  if (leading_term_ != 0 && !IsLeading()) {
-    leading_term_ = 0;
-    checker_.StopLeading();
-    options_.state_machine->StopLeading();
-    ScheduleFlush();
-  }
-  if (leading_term_ == 0 && core_->IsLeader() && applied_index_ >= core_->GetTermStartIndex()) {
-    leading_term_ = core_->GetTerm();
-    options_.state_machine->StartLeading(leading_term_);
-    checker_.StartLeading();
-  }
+  UpdateLeadership();
   if (!was_current_ && core_->IsCurrent()) {
     was_current_ = true;
     spdlog::info("shard {}: current at index {}", options_.group, core_->GetLog().GetLastIndex());
@@ -243,10 +273,71 @@ void ReplicaDriver::ApplyNextEntry() {
   const pb::LogEntry& entry = core_->GetLog().GetEntry(++applied_index_);
   batch_.operations.clear();
   PutAppliedPosition(batch_, {entry.term(), applied_index_});
-  if (entry.has_command()) return options_.state_machine->Apply(applied_index_, entry.command(), batch_);
-  if (entry.has_membership()) PutMembership(batch_, entry.membership());
-  options_.store->Write(batch_);
-  if (entry.has_state_check()) checker_.HandleEntry(applied_index_, entry.state_check());
+  if (entry.has_command()) {
+    options_.state_machine->Apply(applied_index_, entry.command(), batch_);
+  } else {
+    if (entry.has_membership()) PutMembership(batch_, entry.membership());
+    options_.store->Write(batch_);
+  }
+  outcomes_.AddHash(options_.state_machine->GetOutcomeHash());
+  unconfirmable_since_ = kNoDeadline;
+  if (!entry.has_state_check()) return;
+  checker_.HandleEntry(applied_index_, entry.state_check());
+  core_->RequestHeartbeats();
+  ScheduleFlush();
+}
+
+bool ReplicaDriver::IsWaitingForOutcomes() const {
+  return leading_term_ != 0 && outcomes_.IsEnabled() && applied_index_ < core_->GetApplicableIndex() &&
+         core_->GetLog().GetEntry(applied_index_ + 1).has_command() &&
+         !outcomes_.CanCompareNextEntry(core_->GetMembership());
+}
+
+void ReplicaDriver::UpdateLeadership() {
+  if (leading_term_ != 0 && !IsLeading()) {
+    leading_term_ = 0;
+    options_.state_machine->StopLeading();
+    ScheduleFlush();
+  }
+  if (const uint64_t term = core_->IsLeader() ? core_->GetTerm() : 0; std::exchange(elected_term_, term) != term) {
+    checker_.StopLeading();
+    outcomes_.ClearFollowers();
+  }
+  if (leading_term_ != 0 || elected_term_ == 0 || applied_index_ < core_->GetTermStartIndex()) return;
+  if (!outcomes_.IsEnabled() || outcomes_.IsAgreed(core_->GetMembership())) {
+    leading_term_ = elected_term_;
+    options_.state_machine->StartLeading(leading_term_);
+  }
+  // Without an agreement, the checks decide who is rebuilt.
+  if (!checker_.IsLeading()) checker_.StartLeading();
+}
+
+void ReplicaDriver::AddOutcomeReport(uint64_t first_index, pb::RaftMessage& message) const {
+  *message.mutable_outcome_report() = outcomes_.MakeReport(first_index);
+  message.mutable_outcome_report()->set_is_unverified(!IsVerified());
+}
+
+void ReplicaDriver::QueueOutcomeMessages() {
+  const uint64_t commit_index = core_->GetApplicableIndex();
+  if (outcome_request_) {
+    if (core_->GetLeader() != 0 && !core_->IsLeader()) {
+      OutgoingMessage outgoing = core_->MakeMessage(core_->GetLeader());
+      AddOutcomeReport(outcome_request_->first_index(), outgoing.message);
+      reactor_.QueueMessage(std::move(outgoing));
+    }
+    outcome_request_->set_first_index(applied_index_);
+    if (applied_index_ >= std::min(commit_index, outcome_request_->last_index())) outcome_request_.reset();
+  }
+  const bool is_starting = leading_term_ == 0 && checker_.IsLeading();
+  if (!core_->IsLeader() || (!is_starting && !IsWaitingForOutcomes())) return;
+  const auto get_matched_index = [this](NodeId node) { return core_->GetMatchedIndex(node); };
+  for (auto& [node, request] : outcomes_.TakeRequests(core_->GetMembership(), applied_index_ + (is_starting ? 0 : 1),
+                                                      commit_index, get_matched_index, GetNow())) {
+    OutgoingMessage outgoing = core_->MakeMessage(node);
+    *outgoing.message.mutable_outcome_request() = std::move(request);
+    reactor_.QueueMessage(std::move(outgoing));
+  }
+  reactor_.ScheduleTimer(outcomes_.GetRetryTime());
 }
 
 void ReplicaDriver::HandleRewriteRequest() {
@@ -275,9 +366,12 @@ Task<> ReplicaDriver::RunCheckpointTransfer(NodeId follower, pb::CheckpointHeade
   }
   spdlog::info("shard {}: sending a checkpoint at index {} to node {}", options_.group, header.last_index(), follower);
   const std::unique_ptr<KeyValueReader> snapshot = options_.store->CreateSnapshot();
+  std::shared_ptr<Verification> verification = checker_.StartVerification();
   const Status status = co_await SendCheckpoint(reactor_.GetNetwork(), {follower, options_.group}, *core_, header,
-                                                *snapshot, options_.state_machine->CreateVerifier(),
+                                                *snapshot, options_.state_machine->CreateVerifier(), *verification,
+                                                ConfirmCheckpoint(follower, header, verification),
                                                 environment_.config.raft_retained_bytes / kPageDivisor);
+  verification.reset();
   if (!status.ok()) {
     spdlog::error("this node's store is corrupt, so node {} gets no checkpoint from it: {}", follower,
                   status.message());
@@ -290,11 +384,35 @@ Task<> ReplicaDriver::RunCheckpointTransfer(NodeId follower, pb::CheckpointHeade
   ScheduleFlush();
 }
 
+// A copy has a vote in later checks, so it must not be of a state that this replica alone has.
+Task<bool> ReplicaDriver::ConfirmCheckpoint(NodeId follower, pb::CheckpointHeader header,
+                                            std::shared_ptr<Verification> verification) {
+  std::string cursor;
+  for (TimePoint progress_time = GetNow(); core_->IsCheckpointActive(follower, header, GetNow());
+       co_await Sleep(kVerificationPollInterval)) {
+    if (checker_.IsDisputed()) co_return checker_.MayCopyTo(follower);
+    if (verification->is_complete) co_return true;
+    if (cursor != verification->cursor) {
+      cursor = verification->cursor;
+      progress_time = GetNow();
+    }
+    const Core::VoterCounts counts = core_->CountVoters(GetNow());
+    const bool can_compare = std::cmp_greater_equal(counts.with_state, core_->GetMembership().voters_size() / 2);
+    // An earlier pass must do if no majority has a state. Without one, a silent voter may have the right state.
+    if (IsVerified() ? !can_compare || GetNow() - progress_time > kVerificationStallTimeout
+                     : !can_compare && (counts.silent == 0 || was_election_forced_)) {
+      co_return true;
+    }
+  }
+  co_return false;
+}
+
 void ReplicaDriver::HandleInstalledCheckpoint() {
   applied_index_ = synced_index_ = core_->GetLog().GetBase().index;
   if (syncing_index_) syncing_index_ = applied_index_;
   spdlog::info("shard {}: installed a checkpoint at index {}", options_.group, applied_index_);
   options_.state_machine->Reload();
+  outcomes_.Reset(applied_index_, options_.state_machine->GetOutcomeHash());
   ScheduleFlush();
 }
 

@@ -4,6 +4,7 @@
 
 #include "raft/checkpoint.h"
 #include "raft/core.h"
+#include "raft/outcome_table.h"
 #include "raft/replica.h"
 #include "raft/state_checker.h"
 #include "raft/wal.h"
@@ -31,10 +32,12 @@ class ReplicaDriver final : public Replica, private WriteAheadLog::Listener {
   void StepTowardMembership(const std::vector<NodeId>& voters, uint64_t epoch, bool may_transfer) override;
   void SetElectionFloor(LogPosition position) override { core_->SetElectionFloor(position); }
   void SetAbsentVoter(NodeId node) override { core_->SetAbsentVoter(node); }
-  bool AreAllVotersCurrent() override { return IsLeading() && core_->AreAllVotersCurrent(GetNow()); }
+  bool AreAllVotersCurrent() override;
   uint64_t GetPredecessorTerm() const override { return core_->GetPredecessorTerm(); }
   bool IsDisputed() const override { return checker_.IsDisputed(); }
   bool IsDiverged() const override { return checker_.IsDiverged(); }
+  bool IsVerified() const override { return checker_.IsVerified(); }
+  std::shared_ptr<Verification> StartVerification() override { return checker_.StartVerification(); }
   uint64_t GetAppliedIndex() const override { return applied_index_; }
   NodeId GetLeaderHint() const override { return core_->GetLeader(); }
   pb::ReplicaStatus GetStatus() const override;
@@ -47,9 +50,10 @@ class ReplicaDriver final : public Replica, private WriteAheadLog::Listener {
   Status ForceElection(const pb::ForceElectionRequest& request);
   StateChecker& GetChecker() { return checker_; }
 
-  // The two halves of a flush. Between them the reactor starts the write and sends the messages.
+  // The steps of a flush. After the first the reactor starts the write, and after the first and the last it sends.
   void QueueOutput();
   void ApplyCommittedEntries();
+  void QueueOutcomeMessages();
 
  private:
   ReplicaDriver(Environment& environment, WriteAheadLog& wal, ReactorDriver& reactor, ReplicaOptions options);
@@ -65,9 +69,15 @@ class ReplicaDriver final : public Replica, private WriteAheadLog::Listener {
   // Must precede each input of a follower's core.
   void ReclaimAppends();
   void ApplyNextEntry();
+  // On the leader, whether the next entry must wait for the followers' outcomes.
+  bool IsWaitingForOutcomes() const;
+  void UpdateLeadership();
+  void AddOutcomeReport(uint64_t first_index, pb::RaftMessage& message) const;
   void HandleInstalledCheckpoint();
   Task<> RewriteLog();
   Task<> RunCheckpointTransfer(NodeId follower, pb::CheckpointHeader header);
+  Task<bool> ConfirmCheckpoint(NodeId follower, pb::CheckpointHeader header,
+                               std::shared_ptr<Verification> verification);
 
   Environment& environment_;
   WriteAheadLog& wal_;
@@ -81,9 +91,15 @@ class ReplicaDriver final : public Replica, private WriteAheadLog::Listener {
   uint64_t synced_index_ = 0;
   std::optional<uint64_t> syncing_index_;
   uint64_t leading_term_ = 0;  // Between StartLeading and StopLeading; otherwise 0.
+  uint64_t elected_term_ = 0;  // While the core leads; otherwise 0.
+  bool was_election_forced_ = false;
   bool was_current_ = false;
   bool is_flush_scheduled_ = false;
   WriteBatch batch_;
+
+  OutcomeTable outcomes_{environment_.node};
+  std::optional<pb::OutcomeRequest> outcome_request_;  // The leader's, until it is answered.
+  TimePoint unconfirmable_since_ = kNoDeadline;
 
   Notifier lease_changed_;
   StateChecker checker_;

@@ -74,9 +74,7 @@ void Core::ReceiveAppendResponse(NodeId sender, const pb::RaftMessage& message, 
     // Incarnations have no order, but only a later one can answer a request sent after the known one was discovered.
     if (send_time <= peer.discovery_time) return;
     ResetPeer(peer, message.incarnation(), now);
-    if (!message.is_current()) {
-      for (auto& [node, other_peer] : peers_) other_peer.needs_heartbeat = true;
-    }
+    if (!message.is_current()) RequestHeartbeats();
   }
   peer.contact_time = now;
   if (message.is_current()) {
@@ -149,6 +147,20 @@ bool Core::IsCheckpointActive(NodeId follower, const pb::CheckpointHeader& heade
   return found != peers_.end() && found->second.mode == Peer::Mode::kSendCheckpoint &&
          EncodeTime(found->second.mode_start_time) == header.transfer_id() &&
          now < found->second.contact_time + 5 * kQuorumTimeout;
+}
+
+Core::VoterCounts Core::CountVoters(TimePoint now) const {
+  VoterCounts counts;
+  for (const auto& [node, peer] : peers_) {
+    if (!IsVoter(node)) continue;
+    if (peer.contact_time + kQuorumTimeout <= now) {
+      ++counts.silent;
+    } else if ((peer.is_current || peer.is_confirmed) &&
+               (peer.mode == Peer::Mode::kProbe || peer.mode == Peer::Mode::kReplicate)) {
+      ++counts.with_state;
+    }
+  }
+  return counts;
 }
 
 void Core::EndCheckpoint(NodeId follower, const pb::CheckpointHeader& header) {

@@ -4,34 +4,56 @@
 #include <memory>
 #include <utility>
 
+#include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
 #include "common/checksum.h"
 #include "raft/applied_state.h"
+#include "raft/checkpoint.h"
 #include "raft/methods.h"
 #include "rpc/progress_report.h"
 
 namespace firn::raft {
 namespace {
 
-// Steps are ClusterConfig::meta_scrub_interval / kStepsPerInterval apart.
+// The steps of a regular pass are ClusterConfig::meta_scrub_interval / kStepsPerInterval apart.
 constexpr int kStepsPerInterval = 60;
-// The pause after a pass is at least this many times its duration.
+// The pause after a regular pass is at least this many times its duration.
 constexpr int kPauseFactor = 4;
+// The same for a step that only an unverified replica waits for.
+constexpr int kStepPauseFactor = 2;
 constexpr uint64_t kMaxRangeBytes = 16 * kMiB;
+// A copy stays this far ahead of the ranges that are confirmed for it.
+constexpr uint64_t kCopyLeadBytes = 2 * kMaxRangeBytes;
 
 constexpr Duration kCallTimeout = 1s;
 constexpr Duration kDigestTimeout = 20s;  // For a voter that lags, or has a slow disk.
 constexpr Duration kMinPollInterval = 10ms;
 constexpr Duration kMaxPollInterval = 500ms;
+// After a step that no majority has confirmed.
+constexpr Duration kRetryDelay = 200ms;
+constexpr Duration kDisputedRetryDelay = 2s;
+
+// A replica that is slower than a majority skips checks, and asks for their ranges again.
+constexpr int kMaxScanCount = 2;
+constexpr size_t kMaxKeptCheckCount = 64;
 
 bool AreEqual(const pb::StateDigest& left, const pb::StateDigest& right) {
-  return !left.is_unreadable() && !right.is_unreadable() && left.hash() == right.hash();
+  return !left.is_unreadable() && !right.is_unreadable() && left.hash() == right.hash() &&
+         left.outcome_hash() == right.outcome_hash();
 }
 
 size_t CountEqual(const std::map<NodeId, pb::StateDigest>& digests, const pb::StateDigest& digest) {
   return std::ranges::count_if(digests, [&digest](const auto& entry) { return AreEqual(entry.second, digest); });
+}
+
+// The digest that more than half of `voter_count` voters have, or null.
+const pb::StateDigest* FindMajorityDigest(const std::map<NodeId, pb::StateDigest>& digests, size_t voter_count) {
+  for (const auto& [node, digest] : digests) {
+    if (CountEqual(digests, digest) > voter_count / 2) return &digest;
+  }
+  return nullptr;
 }
 
 }  // namespace
@@ -59,104 +81,189 @@ StateChecker::StateChecker(const Environment& environment, Network& network, con
       group_(options.group),
       network_(network),
       store_(*options.store),
+      state_machine_(*options.state_machine),
       replica_(replica),
-      propose_(std::move(propose)) {
-  if (config_.meta_scrub_interval > 0s) first_request_.Spawn(RequestFirstPass());
+      propose_(std::move(propose)),
+      dispute_(LoadDispute(store_)) {
+  own_verification_->is_complete = config_.meta_scrub_interval == 0s && !dispute_;
+  tasks_.Spawn(RequestPasses());
 }
 
-void StateChecker::StartLeading() {
-  if (config_.meta_scrub_interval > 0s) passes_.Spawn(RunPasses());
+void StateChecker::StartLeading() { passes_.Spawn(RunPasses()); }
+
+void StateChecker::StopLeading() {
+  passes_.CancelAll();
+  awaited_verifications_.clear();
+  verifications_by_node_.clear();
+}
+
+std::shared_ptr<Verification> StateChecker::StartVerification() {
+  auto verification =
+      std::make_shared<Verification>(Verification{.start_index = replica_.GetAppliedIndex(), .has_copy_ended = false});
+  awaited_verifications_.push_back(verification);
+  work_added_.NotifyAll();
+  return verification;
+}
+
+void StateChecker::RequestCheck() {
+  is_check_requested_ = true;
+  work_added_.NotifyAll();
 }
 
 Task<> StateChecker::RunPasses() {
-  while (true) {
+  const Duration interval = config_.meta_scrub_interval;
+  TimePoint pass_start_time = GetNow();
+  for (TimePoint regular_step_time = interval > 0s ? GetNow() : kNoDeadline;;) {
+    const std::shared_ptr<Verification> verification = SelectVerification();
+    const bool is_check_requested = std::exchange(is_check_requested_, false);
+    if (!verification && !is_check_requested && GetNow() < regular_step_time) {
+      co_await work_added_.Wait(awaited_verifications_.empty()
+                                    ? regular_step_time
+                                    : std::min(regular_step_time, GetNow() + kMinPollInterval));
+      continue;
+    }
     const TimePoint start_time = GetNow();
-    is_pass_requested_ = false;
-    while (!co_await RunStep()) co_await Sleep(config_.meta_scrub_interval / kStepsPerInterval);
-    if (is_pass_requested_) continue;
-    const Duration pause = std::max(config_.meta_scrub_interval, kPauseFactor * (GetNow() - start_time));
-    co_await pass_requested_.Wait(AddTimeout(GetNow(), pause));
+    pass_start_time = std::min(pass_start_time, start_time);
+    const bool is_confirmed = co_await RunStep(verification ? verification->cursor : cursor_);
+    if (interval > 0s && is_confirmed && cursor_.empty()) {
+      pass_start_time = regular_step_time =
+          AddTimeout(GetNow(), std::max(interval, kPauseFactor * (GetNow() - pass_start_time)));
+    } else if (interval > 0s) {
+      regular_step_time = AddTimeout(GetNow(), interval / kStepsPerInterval);
+    }
+    if (!is_confirmed || is_check_requested) {
+      co_await Sleep(IsDisputed() ? kDisputedRetryDelay : kRetryDelay);
+    } else if (verification && awaited_verifications_.empty()) {
+      co_await work_added_.Wait(GetNow() + kStepPauseFactor * (GetNow() - start_time));
+    }
   }
 }
 
-Task<bool> StateChecker::RunStep() {
-  pb::StateCheck check;
-  check.set_id(GetRandom());
-  check.set_begin_key(disputed_key_.value_or(cursor_));
-  check.set_byte_limit(std::min(kMaxRangeBytes, config_.raft_retained_bytes));
-  if (!propose_(check).ok()) co_return false;
-  const uint64_t previous_pass_count = pass_count_;
-  while (check_id_ != check.id()) co_await check_started_.Wait();
-  co_await check_.WaitUntilAtMost(0);
-  co_return pass_count_ > previous_pass_count;
+std::shared_ptr<Verification> StateChecker::SelectVerification() {
+  std::erase_if(awaited_verifications_, [](const auto& entry) { return entry.expired() || entry.lock()->is_complete; });
+  std::erase_if(verifications_by_node_, [](const auto& entry) { return entry.second->is_complete; });
+  std::vector<std::shared_ptr<Verification>> candidates;
+  if (!IsVerified()) candidates.push_back(own_verification_);
+  for (const auto& awaited : awaited_verifications_) {
+    const std::shared_ptr<Verification> verification = awaited.lock();
+    if (verification->has_copy_ended || verification->copied_bytes >= verification->confirmed_bytes + kCopyLeadBytes)
+      candidates.push_back(verification);
+  }
+  for (const auto& [node, verification] : verifications_by_node_) candidates.push_back(verification);
+  return candidates.empty() ? nullptr : candidates[++step_count_ % candidates.size()];
+}
+
+Task<bool> StateChecker::RunStep(std::string begin_key) {
+  pb::StateCheck entry;
+  entry.set_id(GetRandom());
+  entry.set_begin_key(std::move(begin_key));
+  entry.set_byte_limit(std::min(kMaxRangeBytes, config_.raft_retained_bytes));
+  if (!propose_(entry).ok()) co_return false;
+  std::shared_ptr<Check> check;
+  while (!(check = FindCheck(entry.id())) || !check->has_ended) co_await check_ended_.Wait();
+  co_return check->is_confirmed;
 }
 
 // A store is most likely to have been damaged while its process was down.
-Task<> StateChecker::RequestFirstPass() {
+Task<> StateChecker::RequestPasses() {
   pb::StateDigestRequest request;
   request.set_group(group_);
-  while (true) {
-    co_await Sleep(kMaxPollInterval);
+  for (Duration delay = kRetryDelay;;) {
+    while (IsVerified()) co_await check_ended_.Wait();
+    request.set_begin_key(own_verification_->cursor);
+    co_await Sleep(delay);
     const pb::ReplicaStatus status = replica_.GetStatus();
-    if (pass_count_ > 0 || status.is_leader()) co_return;
-    if (!status.is_current() || status.leader() == 0 || status.leader() == node_) continue;
-    if ((co_await CallNode(network_, {status.leader(), group_}, methods::kGetStateDigest, request, kCallTimeout)).ok())
-      co_return;
+    const bool is_advancing = IsVerified() || scan_count_ > 0 || request.begin_key() != own_verification_->cursor;
+    if (is_advancing || !status.is_current() || status.leader() == 0 || status.leader() == node_) continue;
+    const bool is_accepted =
+        (co_await CallNode(network_, {status.leader(), group_}, methods::kGetStateDigest, request, kCallTimeout)).ok();
+    delay = is_accepted ? kDisputedRetryDelay : kRetryDelay;
   }
 }
 
-Result<pb::StateDigest> StateChecker::HandleRequest(const pb::StateDigestRequest& request) {
+Result<pb::StateDigest> StateChecker::HandleRequest(NodeId caller, const pb::StateDigestRequest& request) {
   if (request.index() == 0) {
-    if (passes_.GetTaskCount() == 0) return pb::NOT_LEADER;
-    is_pass_requested_ = true;
-    pass_requested_.NotifyAll();
+    if (!IsLeading()) return pb::NOT_LEADER;
+    verifications_by_node_[caller] = std::make_shared<Verification>(
+        Verification{.start_index = replica_.GetAppliedIndex(), .cursor = request.begin_key()});
+    work_added_.NotifyAll();
     return pb::StateDigest();
   }
-  if (request.check_id() != check_id_) return replica_.GetAppliedIndex() < request.index() ? pb::BUSY : pb::NOT_FOUND;
-  if (!digest_) return pb::BUSY;
-  return *digest_;
+  if (const std::shared_ptr<Check> check = FindCheck(request.check_id())) {
+    if (check->digest) return *check->digest;
+    return check->has_ended ? pb::NOT_FOUND : pb::BUSY;
+  }
+  // A replica that needs a checkpoint must not delay the checks for which that checkpoint waits.
+  return replica_.GetAppliedIndex() < request.index() && replica_.GetStatus().is_current() ? pb::BUSY : pb::NOT_FOUND;
+}
+
+std::shared_ptr<StateChecker::Check> StateChecker::FindCheck(uint64_t id) const {
+  const auto check = std::ranges::find(checks_, id, &Check::id);
+  return check == checks_.end() ? nullptr : *check;
 }
 
 void StateChecker::HandleEntry(uint64_t index, const pb::StateCheck& check) {
-  if (is_diverged_) return;
-  check_.CancelAll();
-  check_id_ = check.id();
-  digest_.reset();
-  check_.Spawn(RunCheck(index, check));
-  check_started_.NotifyAll();
+  if (checks_.size() == kMaxKeptCheckCount) checks_.pop_front();
+  checks_.push_back(std::make_shared<Check>(Check{.id = check.id()}));
+  check_tasks_.Spawn(RunCheck(index, check, checks_.back()));
 }
 
-Task<> StateChecker::RunCheck(uint64_t index, pb::StateCheck check) {
+Task<> StateChecker::RunCheck(uint64_t index, pb::StateCheck entry, std::shared_ptr<Check> check) {
+  const absl::Cleanup end_check = [&] {
+    check->has_ended = true;
+    check_ended_.NotifyAll();
+  };
+  if (is_diverged_ || scan_count_ == kMaxScanCount) co_return;
   const pb::Membership membership = replica_.GetMembership();
-  const auto range = std::make_shared<Range>(Range{.byte_limit = check.byte_limit()});
+  pb::StateDigest digest;
+  digest.set_outcome_hash(state_machine_.GetOutcomeHash());
+  const auto range = std::make_shared<Range>(Range{.byte_limit = entry.byte_limit()});
   std::unique_ptr<KeyValueReader> snapshot = store_.CreateSnapshot();
+  ++scan_count_;
   const Status status = co_await snapshot->ScrubInBackground(
-      check.begin_key(),
+      entry.begin_key(),
       [range](std::string_view key, std::string_view value) { return range->AddRecord(key, value); });
+  --scan_count_;
   snapshot.reset();
   scrubbed_bytes_ += range->byte_count;
   if (!status.ok() && !IsDisputed()) spdlog::error("shard {}: the scrub has failed: {}", group_, status.ToString());
-  digest_.emplace().set_is_unreadable(!status.ok());
-  digest_->set_hash(status.ok() ? range->hash : 0);
+  digest.set_is_unreadable(!status.ok());
+  digest.set_hash(status.ok() ? range->hash : 0);
+  check->digest = digest;
 
   pb::StateDigestRequest request;
   request.set_group(group_);
   request.set_index(index);
-  request.set_check_id(check.id());
-  const size_t majority = membership.voters_size() / 2 + 1;
-  Digests digests;
-  if (GetMemberRole(membership, node_) == MemberRole::kVoter) digests[node_] = *digest_;
-  TaskScope calls;
-  for (const NodeId voter : membership.voters()) {
-    if (voter != node_) calls.Spawn(CollectDigest(voter, request, majority, digests));
-  }
-  // The leader also waits for a slow voter, whose check the next one would otherwise cancel.
-  co_await calls.WaitUntilAtMost(0);
+  request.set_check_id(entry.id());
+  const Digests digests = co_await CollectDigests(request, membership, digest);
   if (is_diverged_) co_return;
-  CountEqual(digests, *digest_) >= majority ? RecordVerification(check, *range) : RecordDispute(check, digests);
+  const pb::StateDigest* majority_digest = FindMajorityDigest(digests, membership.voters_size());
+  if (majority_digest == nullptr) {
+    RecordDispute(digest, digests);
+  } else if (AreEqual(*majority_digest, digest)) {
+    check->is_confirmed = true;
+    RecordConfirmation(index, entry.begin_key(), *range);
+  } else {
+    spdlog::error("shard {}: this replica differs from a majority at index {}, and is rebuilt", group_, index);
+    is_diverged_ = true;
+    replica_.SetSuspended(true);
+  }
 }
 
-Task<> StateChecker::CollectDigest(NodeId node, pb::StateDigestRequest request, size_t majority, Digests& digests) {
+Task<StateChecker::Digests> StateChecker::CollectDigests(pb::StateDigestRequest request, pb::Membership membership,
+                                                         pb::StateDigest own_digest) {
+  Digests digests;
+  if (GetMemberRole(membership, node_) == MemberRole::kVoter) digests[node_] = std::move(own_digest);
+  TaskScope calls;
+  for (const NodeId voter : membership.voters()) {
+    if (voter != node_) calls.Spawn(FetchDigest(voter, request, digests));
+  }
+  while (calls.GetTaskCount() > 0 && FindMajorityDigest(digests, membership.voters_size()) == nullptr)
+    co_await calls.WaitUntilAtMost(calls.GetTaskCount() - 1);
+  co_return digests;
+}
+
+Task<> StateChecker::FetchDigest(NodeId node, pb::StateDigestRequest request, Digests& digests) {
   const TimePoint deadline = GetNow() + kDigestTimeout;
   Result<pb::StateDigest> digest = pb::BUSY;
   for (Duration delay = kMinPollInterval; digest.code() == pb::BUSY && GetNow() < deadline;
@@ -164,39 +271,55 @@ Task<> StateChecker::CollectDigest(NodeId node, pb::StateDigestRequest request, 
     co_await Sleep(delay);
     digest = co_await CallNode(network_, {node, group_}, methods::kGetStateDigest, request, kCallTimeout);
   }
-  if (!digest.ok()) co_return;
-  digests[node] = *digest;
-  if (is_diverged_ || AreEqual(*digest, *digest_) || CountEqual(digests, *digest) < majority) co_return;
-  spdlog::error("shard {}: this replica differs from a majority at index {}, and is rebuilt", group_, request.index());
-  is_diverged_ = true;
-  replica_.SetSuspended(true);
+  if (digest.ok()) digests[node] = *digest;
 }
 
-void StateChecker::RecordVerification(const pb::StateCheck& check, const Range& range) {
-  cursor_ = range.end_key;
-  if (cursor_.empty()) ++pass_count_;
-  if (!IsDisputed() || *disputed_key_ < check.begin_key() || (!cursor_.empty() && *disputed_key_ >= cursor_)) return;
+void StateChecker::RecordConfirmation(uint64_t index, const std::string& begin_key, const Range& range) {
+  const std::string& end_key = range.end_key;
+  cursor_ = end_key;
+  if (end_key.empty()) ++pass_count_;
+  const auto advance = [&](Verification& verification) {
+    if (index <= verification.start_index || begin_key > verification.cursor) return;
+    if (end_key > verification.cursor) {
+      verification.cursor = end_key;
+      verification.confirmed_bytes += range.byte_count;
+    }
+    verification.is_complete |= end_key.empty();
+  };
+  advance(*own_verification_);
+  for (const auto& [node, verification] : verifications_by_node_) advance(*verification);
+  for (const auto& awaited : awaited_verifications_) {
+    if (const std::shared_ptr<Verification> verification = awaited.lock()) advance(*verification);
+  }
+  if (!IsDisputed() || !IsVerified()) return;
   spdlog::info("shard {}: a majority has confirmed this replica's state", group_);
-  disputed_key_.reset();
-  dissenting_nodes_.clear();
+  dispute_.reset();
   intact_voters_.clear();
+  StoreDispute(store_, dispute_);
 }
 
 // Too few answers, or only those of corrupt stores, say nothing about this replica.
-void StateChecker::RecordDispute(const pb::StateCheck& check, const Digests& digests) {
+void StateChecker::RecordDispute(const pb::StateDigest& own_digest, const Digests& digests) {
   std::set<NodeId> nodes;
   intact_voters_.clear();
   for (const auto& [node, digest] : digests) {
-    if (digest.is_unreadable() || AreEqual(digest, *digest_)) continue;
-    (digest_->is_unreadable() ? intact_voters_ : nodes).insert(node);
+    if (digest.is_unreadable() || AreEqual(digest, own_digest)) continue;
+    (own_digest.is_unreadable() ? intact_voters_ : nodes).insert(node);
   }
-  if (nodes.empty() && !digest_->is_unreadable()) return;
-  if (!IsDisputed()) {
+  if (nodes.empty() && !own_digest.is_unreadable()) return;
+  if (IsDisputed()) {
+    nodes.insert(dispute_->dissenting_nodes().begin(), dispute_->dissenting_nodes().end());
+    if (std::cmp_equal(nodes.size(), dispute_->dissenting_nodes_size())) return;
+  } else {
     spdlog::error("shard {}: this replica {}, and no majority decides; deletions of data are on hold", group_,
                   nodes.empty() ? "is corrupt" : fmt::format("differs from that of node {}", fmt::join(nodes, ", ")));
+    *own_verification_ = {.start_index = replica_.GetAppliedIndex()};
   }
-  disputed_key_ = check.begin_key();
-  dissenting_nodes_.merge(nodes);
+  dispute_.emplace().mutable_dissenting_nodes()->Assign(nodes.begin(), nodes.end());
+  // A corrupt store may fail a write, and is found again after a restart.
+  if (own_digest.is_unreadable()) return;
+  StoreDispute(store_, dispute_);
+  tasks_.Spawn(SyncStore(store_));
 }
 
 void StateChecker::FillStatus(pb::ReplicaStatus& status) const {

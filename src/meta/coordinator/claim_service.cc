@@ -63,13 +63,17 @@ Task<Result<pb::ClaimResponse>> ClaimService::ClaimArchives(NodeId mover, const 
   FIRN_CO_RETURN_IF_ERROR(response);
   co_await DescribeClaims(context_, *response, deadline);
   // If the content has changed since the entry, the attempt has ended and its completion will be ignored.
-  for (pb::Claim& granted : *response->mutable_claims()) {
-    const std::optional<pb::Inode> inode = context_.GetState().GetInode(granted.attempt().fid());
-    if (!inode) continue;
-    // Without a layout the mover calls GetClaimedLayout, whose error fails only this attempt.
-    Result<pb::Layout> layout = ReadLayout(context_.GetState(), *inode, 0, kClaimedExtentCount);
-    if (layout.ok()) *granted.mutable_archive()->mutable_layout() = *std::move(layout);
-  }
+  const auto add_layouts = [&] {
+    for (pb::Claim& granted : *response->mutable_claims()) {
+      const std::optional<pb::Inode> inode = context_.GetState().GetInode(granted.attempt().fid());
+      if (!inode) continue;
+      // Without a layout the mover calls GetClaimedLayout, whose error fails only this attempt.
+      Result<pb::Layout> layout = ReadLayout(context_.GetState(), *inode, 0, kClaimedExtentCount);
+      if (layout.ok()) *granted.mutable_archive()->mutable_layout() = *std::move(layout);
+    }
+  };
+  // A missing extent would be archived as a hole.
+  co_await context_.ConfirmReads(add_layouts);
   co_return response;
 }
 
@@ -129,7 +133,13 @@ Task<Result<pb::Layout>> ClaimService::GetClaimedLayout(const pb::GetClaimedLayo
   FIRN_CO_RETURN_IF_ERROR(co_await context_.ConfirmLeadership());
   const ShardState& state = context_.GetState();
   if (!IsAttemptRunning(state, request.attempt())) co_return Status(pb::CANCELED, "the attempt has ended");
-  co_return ReadLayout(state, *state.GetInode(request.attempt().fid()), request.offset(), kClaimedExtentCount);
+  Result<pb::Layout> layout = pb::CORRUPTED;
+  const auto read_layout = [&] {
+    if (const std::optional<pb::Inode> inode = state.GetInode(request.attempt().fid()))
+      layout = ReadLayout(state, *inode, request.offset(), kClaimedExtentCount);
+  };
+  co_await context_.ConfirmReads(read_layout);
+  co_return layout;
 }
 
 Task<Result<pb::ClaimResponse>> ClaimService::ExecuteClaim(NodeId mover, pb::ClaimCommand taken) {

@@ -212,6 +212,12 @@ Task<Result<pb::CheckObjectsResponse>> ObjectService::CheckObjects(const pb::Che
     }
     response.add_verdicts(GetVerdict(object));
   }
+  const auto read_garbage = [&] {
+    for (int index = 0; index < request.objects_size(); ++index) {
+      if (response.verdicts(index) == pb::VERDICT_GARBAGE) GetVerdict(request.objects(index));
+    }
+  };
+  co_await context_.ConfirmReads(read_garbage);
   co_return response;
 }
 

@@ -21,12 +21,6 @@
 namespace firn::meta {
 namespace {
 
-pb::Inode GetCheckedInode(const ShardState& state, Fid fid) {
-  std::optional<pb::Inode> inode = state.GetInode(fid);
-  FIRN_CHECK(inode.has_value(), "inode {:#x} vanished after its check", fid);
-  return std::move(*inode);
-}
-
 int CountDirectory(const pb::DirectoryEntry& entry) { return entry.type() == S_IFDIR ? 1 : 0; }
 
 // The time of the check, unless the inode has changed since: then its times must still move on, and not back.
@@ -36,7 +30,7 @@ WallTime GetChangeTime(const ShardState& state, const pb::Step& step, const pb::
 }
 
 void TouchDirectory(ShardState& state, const pb::Step& step, Fid fid, EntryChange change, int subdirectory_delta) {
-  pb::Inode inode = GetCheckedInode(state, fid);
+  pb::Inode inode = state.GetCheckedInode(fid);
   pb::Attributes& attributes = *inode.mutable_attributes();
   // An addition that has overtaken a removal's commit is still the last change.
   const bool is_overtaken =
@@ -129,7 +123,7 @@ void UpdateNameHint(const pb::Step::ChangeLinks& change, const Steps& steps, pb:
 void ChangeLinks(ShardState& state, const pb::Step& change, const Steps& steps) {
   const pb::Step::ChangeLinks& step = change.change_links();
   if (IsHiddenPartition(step.fid())) return state.DeleteInode(step.fid());
-  pb::Inode inode = GetCheckedInode(state, step.fid());
+  pb::Inode inode = state.GetCheckedInode(step.fid());
   if (inode.has_tiering() && rules::kOtherNamesHaveHints.AppliesTo(state.entry_version()))
     UpdateOtherNameHints(step, *inode.mutable_tiering());
   if (inode.has_tiering()) UpdateNameHint(step, steps, inode);

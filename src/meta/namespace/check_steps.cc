@@ -5,6 +5,7 @@
 #include "common/command_rules.h"
 #include "common/limits.h"
 #include "common/permissions.h"
+#include "meta/namespace/inheritance.h"
 #include "meta/namespace/inode_operations.h"
 #include "meta/namespace/partition_steps.h"
 #include "meta/namespace/steps.h"
@@ -50,6 +51,7 @@ class StepChecker {
   void CheckAddEntry(const pb::Step::AddEntry& step) {
     const std::shared_ptr<const pb::Inode> parent = FindSearchableDirectory(step.parent(), step.entry().name());
     if (!parent) return;
+    target_parent_ = parent;
     check_results_.set_target_project(parent->attributes().project());
     const pb::DirectoryEntry entry = state_.GetEntry(step.parent(), step.entry().name()).value_or(pb::DirectoryEntry());
     if (IsSameInode(entry, step.replaced())) {
@@ -85,11 +87,13 @@ class StepChecker {
     }
   }
 
-  void CheckCreateInode(pb::Inode& inode, bool is_parent_local, bool ignores_quotas) {
+  void CheckCreateInode(pb::Step::CreateInode& step, bool is_parent_local) {
+    CompleteInheritance(state_, caller_, target_parent_.get(), step);
+    pb::Inode& inode = *step.mutable_inode();
     // The parent's project may have changed since the plan was made.
     if (is_parent_local) inode.mutable_attributes()->set_project(check_results_.target_project());
     check_results_.set_inode_project(inode.attributes().project());
-    if (!ignores_quotas) CheckQuotas({}, GetCharge(inode));
+    if (!step.ignores_quotas()) CheckQuotas({}, GetCharge(inode));
   }
 
  private:
@@ -165,6 +169,7 @@ class StepChecker {
   const ShardState& state_;
   const pb::Credentials& caller_;
   pb::CheckResults& check_results_;
+  std::shared_ptr<const pb::Inode> target_parent_;  // Of the AddEntry step.
 };
 
 }  // namespace
@@ -188,9 +193,7 @@ void CheckSteps(ShardState& state, const pb::Credentials& caller, Steps& steps, 
     StampStep(state, caller, step);
     if (step.has_create_inode()) creation = step.mutable_create_inode();
   }
-  if (creation != nullptr)
-    checker.CheckCreateInode(*creation->mutable_inode(), std::ranges::any_of(steps, &pb::Step::has_add_entry),
-                             creation->ignores_quotas());
+  if (creation != nullptr) checker.CheckCreateInode(*creation, std::ranges::any_of(steps, &pb::Step::has_add_entry));
   if (creation != nullptr && check_results.error() == pb::OK) {
     check_results.set_created_fid(state.AllocateFid());
     creation->mutable_inode()->mutable_attributes()->set_fid(check_results.created_fid());

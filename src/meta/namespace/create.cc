@@ -1,6 +1,5 @@
 #include <sys/stat.h>
 
-#include "common/acl.h"
 #include "common/limits.h"
 #include "common/partitions.h"
 #include "common/permissions.h"
@@ -42,17 +41,6 @@ pb::Inode MakeInode(uint32_t mode, Fid parent, WallTime now) {
   return inode;
 }
 
-void SetOwner(const pb::Credentials& caller, const pb::Attributes& parent, pb::Attributes& attributes) {
-  const bool inherits_group = (parent.mode() & S_ISGID) != 0;
-  attributes.set_uid(caller.uid());
-  attributes.set_gid(inherits_group ? parent.gid() : caller.gid());
-  if (S_ISDIR(attributes.mode())) {
-    if (inherits_group) attributes.set_mode(attributes.mode() | S_ISGID);
-  } else if (!IsSuperuser(caller) && !IsGroupMemberOrChecked(caller, attributes.gid())) {
-    attributes.set_mode(attributes.mode() & ~S_ISGID);
-  }
-}
-
 }  // namespace
 
 Result<Plan> PlanCreate(const ShardState& state, const pb::Credentials& caller, const pb::Create& create,
@@ -60,13 +48,8 @@ Result<Plan> PlanCreate(const ShardState& state, const pb::Credentials& caller, 
   FIRN_RETURN_IF_ERROR(ValidateCreate(caller, create));
   pb::Inode inode = MakeInode(create.mode(), GetDirectoryFid(create.parent()), now);
   pb::Attributes& attributes = *inode.mutable_attributes();
-  // A missing parent is reported when the AddEntry step is checked.
-  const std::shared_ptr<const pb::Inode> stored_parent = state.GetSharedInode(create.parent());
-  const pb::Inode& parent = stored_parent ? *stored_parent : pb::Inode::default_instance();
-  SetOwner(caller, parent.attributes(), attributes);
-  InheritAcl(parent.attributes(), create.umask(), attributes);
-  attributes.set_project(parent.attributes().project());
-  inode.set_hsm_flags(parent.hsm_flags());
+  attributes.set_uid(caller.uid());
+  attributes.set_gid(caller.gid());
   if (S_ISCHR(create.mode()) || S_ISBLK(create.mode())) attributes.set_device(create.device());
   if (S_ISLNK(create.mode())) {
     inode.set_symlink_target(create.symlink_target());
@@ -78,6 +61,7 @@ Result<Plan> PlanCreate(const ShardState& state, const pb::Credentials& caller, 
   const bool is_placed = S_ISDIR(create.mode()) && create.directory_shard() != 0;
   step.set_shard(is_placed ? create.directory_shard() : state.shard());
   step.set_ignores_quotas(create.ignores_quotas() && IsSuperuser(caller));
+  step.set_umask(create.umask());
   *step.mutable_inode() = std::move(inode);
   plan.AddEntry(create.parent(), create.name(), 0, create.mode() & S_IFMT).set_is_exclusive(true);
   return plan;

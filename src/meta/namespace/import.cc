@@ -9,6 +9,7 @@
 #include "common/command_rules.h"
 #include "common/limits.h"
 #include "common/permissions.h"
+#include "meta/namespace/inheritance.h"
 #include "meta/namespace/plan.h"
 #include "meta/state/archive_state.h"
 #include "meta/state/change_log.h"
@@ -44,6 +45,16 @@ std::string EncodeStub(const pb::Import::File& file, Fid fid, Fid parent, int64_
   locations = file.locations();
   AssignSiteVolumes(locations, fid);
   return inode.SerializeAsString();
+}
+
+// Most stubs inherit only their project, and so need no pb::Inode.
+void PutStub(ShardState& state, Fid fid, std::string stub, const pb::InheritedAttributes& parent) {
+  const bool inherits_more = parent.hsm_flags() != 0 || !parent.default_acl().empty();
+  if (!inherits_more || !rules::kAllNewInodesInherit.AppliesTo(state.entry_version()))
+    return state.PutEncodedInode(fid, std::move(stub));
+  pb::Inode inode = state.DecodeStoredInode(fid, stub);
+  InheritFromParent(parent, InodeOrigin::kImported, inode);
+  state.PutInode(inode);
 }
 
 // A corrected manifest must not pass for the one that was imported.
@@ -97,6 +108,7 @@ ErrorCode ImportFiles(ShardState& state, const pb::Credentials& caller, const pb
   const bool are_all_names_new = AreAllNamesNew(state, request);
   const Fid recorded_parent =
       rules::kInodesListParents.AppliesTo(state.entry_version()) ? GetDirectoryFid(request.parent()) : 0;
+  const pb::InheritedAttributes inherited = GetInheritedAttributes(*parent);
   int64_t created_count = 0;
   pb::DirectoryEntry entry;
   entry.set_type(S_IFREG);
@@ -112,8 +124,8 @@ ErrorCode ImportFiles(ShardState& state, const pb::Credentials& caller, const pb
       continue;
     }
     item.set_fid(state.AllocateFid());
-    state.PutEncodedInode(
-        item.fid(), EncodeStub(file, item.fid(), recorded_parent, state.entry_time(), parent->attributes().project()));
+    PutStub(state, item.fid(), EncodeStub(file, item.fid(), recorded_parent, state.entry_time(), inherited.project()),
+            inherited);
     entry.set_name(file.name());
     entry.set_fid(item.fid());
     state.PutEntry(request.parent(), entry);

@@ -61,7 +61,7 @@ void PutPartition(ShardState& state, pb::Inode inode, const pb::DirectoryLayout&
 }
 
 void ApplySplit(ShardState& state, const pb::Step::SplitDirectory& step) {
-  pb::Inode inode = *state.GetInode(step.fid());
+  pb::Inode inode = state.GetCheckedInode(step.fid());
   *inode.mutable_attributes()->mutable_partitions() = step.layout().partitions();
   inode.mutable_attributes()->set_has_common_mtime(true);
   inode.clear_deletion_count();  // The partitions may count the same names again.

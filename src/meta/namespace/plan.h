@@ -20,7 +20,7 @@ struct Plan {
   pb::Step::ChangeLinks& ChangeLinks(Fid old_parent, const pb::DirectoryEntry& old_entry, int delta);
 };
 
-// `state` is the parent's shard; it supplies the group that a setgid directory passes on.
+// `state` is the parent's shard. PlanInheritance completes the plan.
 Result<Plan> PlanCreate(const ShardState& state, const pb::Credentials& caller, const pb::Create& create, WallTime now);
 Result<Plan> PlanLink(const pb::Link& link);
 Result<Plan> PlanRemove(Fid parent, const pb::DirectoryEntry& entry);

@@ -64,7 +64,7 @@ uint64_t PropagateProject(ShardState& state, const IntentTable& intents, const p
   uint64_t intent = 0;
   for (const pb::DirectoryEntry& entry : entries) {
     if (GetShard(entry.fid()) == state.shard()) {
-      const Fid project = state.GetSharedInode(page.directory())->attributes().project();
+      const Fid project = state.GetCheckedInode(page.directory()).attributes().project();
       intent = JoinProject(
           state, intents, entry.fid(), project, [](const pb::Attributes&) { return true; }, /*is_reviewed=*/false);
     }

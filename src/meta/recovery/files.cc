@@ -9,6 +9,7 @@
 #include "common/usage.h"
 #include "meta/hsm/detached_objects.h"
 #include "meta/hsm/file_actions.h"
+#include "meta/namespace/inheritance.h"
 #include "meta/namespace/undelete.h"
 #include "meta/recovery/findings.h"
 #include "meta/recovery/path_restrictions.h"
@@ -488,6 +489,7 @@ void PutFinding(ShardState& state, const Finding& finding) {
 
 void AddFinding(ShardState& state, const Finding& finding) {
   Finding stored = GetFinding(state, finding.fid()).value_or(finding);
+  if (stored.kind() == Finding::CLOSED) stored.MergeFrom(finding);  // The report needs the new name more.
   if (!stored.has_required_restrictions() && finding.has_required_restrictions())
     *stored.mutable_required_restrictions() = finding.required_restrictions();
   PutFinding(state, stored);
@@ -524,10 +526,15 @@ void HandleAddedName(ShardState& state, const pb::RecoveryName& name) {
   inode->clear_parents();
   inode->add_parents(name.parent());
   inode->mutable_attributes()->set_project(name.project());
-  // A file from a header has no flags, unlike an undeleted one. Its copy shows that it did not have HSM_NO_ARCHIVE.
+  pb::InheritedAttributes parent;
+  parent.set_project(name.project());
+  parent.set_hsm_flags(name.hsm_flags());
+  // Any other file has its flags from the backup.
   const Finding finding = GetFinding(state, name.fid()).value_or(Finding());
-  if (finding.has_required_restrictions() && !finding.is_undeleted())
-    inode->set_hsm_flags(inode->hsm_flags() | (name.hsm_flags() & (pb::HSM_NO_RELEASE | pb::HSM_USER_NO_RELEASE)));
+  if (finding.has_required_restrictions() &&
+      (!finding.is_undeleted() || rules::kAllNewInodesInherit.AppliesTo(state.entry_version()))) {
+    InheritFromParent(parent, finding.is_undeleted() ? InodeOrigin::kUndeleted : InodeOrigin::kAdopted, *inode);
+  }
   state.PutInode(*inode);
 }
 

@@ -42,7 +42,7 @@ Fid CreateDirectory(ShardState& state, Fid parent, const std::string& name, uint
   attributes.set_uid(uid);
   attributes.set_link_count(2);
   attributes.set_parent(parent);
-  attributes.set_project(state.GetSharedInode(parent)->attributes().project());
+  attributes.set_project(state.GetCheckedInode(parent).attributes().project());
   attributes.set_atime(state.entry_time());
   attributes.set_mtime(state.entry_time());
   attributes.set_ctime(state.entry_time());

@@ -1,5 +1,7 @@
 #include "meta/recovery/recovery.h"
 
+#include <sys/stat.h>
+
 #include <algorithm>
 
 #include "common/command_rules.h"
@@ -7,14 +9,11 @@
 #include "meta/hsm/records.h"
 #include "meta/state/history.h"
 #include "meta/state/record_page.h"
+#include "meta/state/restrictions.h"
+#include "meta/state/table_traits.h"
 
 namespace firn::meta {
 namespace {
-
-// Their records describe the processes and the log of the lost history. The header arrives with the first command.
-constexpr auto kUnloadedTables =
-    std::to_array({Table::kHeader, Table::kBranch, Table::kChunkEvent, Table::kRemovedChunk, Table::kSession,
-                   Table::kReply, Table::kLock, Table::kDecision, Table::kFinding});
 
 void DropFindings(WriteBatch& batch) {
   batch.DeleteRange(MakeKey(Table::kFinding), GetPrefixEnd(MakeKey(Table::kFinding)));
@@ -57,6 +56,8 @@ void BeginRecovery(ShardState& state, const pb::RecoveryCommand::Begin& begin, W
   recovery.set_phase(begin.is_rollback() ? pb::RecoveryState::RECONCILING : pb::RecoveryState::LOADING);
   recovery.set_backup_id(begin.backup_id());
   recovery.set_is_rollback(begin.is_rollback());
+  if (begin.is_rollback() && rules::kRestrictionsAreWitnessed.AppliesTo(state.entry_version()))
+    FindLostRestrictions(state, recovery);
   *header.mutable_recovery() = recovery;
   BeginGeneration(state, recovery.backup_generation());
 }
@@ -83,8 +84,7 @@ void LoadPages(ShardState& state, const pb::RecoveryCommand::LoadPages& load, Wr
   for (const std::string& compressed : load.pages()) {
     const Result<std::string> page = DecompressPage(compressed);
     ForEachPageRecord(*page, [&batch](std::string_view key, std::string_view value) {
-      if (std::ranges::count(kUnloadedTables, static_cast<Table>(key.front())) == 0)
-        batch.Put(std::string(key), std::string(value));
+      if (GetTableTraits(key).is_restored) batch.Put(std::string(key), std::string(value));
     });
   }
   recovery.set_loaded_page_count(recovery.loaded_page_count() + load.pages_size());
@@ -113,6 +113,26 @@ void EndLoad(ShardState& state, IntentTable& intents, const pb::RecoveryCommand:
   state.mutable_header().mutable_recovery()->set_phase(pb::RecoveryState::RECONCILING);
 }
 
+void CloseDirectory(ShardState& state, uint64_t restricted_directory) {
+  std::optional<pb::Inode> inode = state.GetInode(GetRestrictedFid(restricted_directory));
+  if (!inode || !S_ISDIR(inode->attributes().mode())) return;
+  pb::Attributes& attributes = *inode->mutable_attributes();
+  pb::RecoveryFinding finding;
+  finding.set_fid(attributes.fid());
+  finding.set_kind(pb::RecoveryFinding::CLOSED);
+  finding.set_uid(attributes.uid());
+  if (attributes.fid() == kRootFid) finding.set_parent(kRootFid);  // It has no name to be found.
+  finding = state.GetRecord<pb::RecoveryFinding>(MakeFindingKey(attributes.fid())).value_or(finding);
+  // With an ACL the group bits are its mask, so a chmod brings the named entries back.
+  attributes.set_mode(attributes.mode() & ~(S_IRWXG | S_IRWXO));
+  if (MayHaveNewOwner(restricted_directory) && attributes.uid() != 0) {
+    attributes.set_uid(0);
+    finding.set_is_given_to_root(true);
+  }
+  state.PutInode(*inode);
+  PutFinding(state, finding);
+}
+
 void Reconcile(ShardState& state, const pb::RecoveryCommand::Reconcile& command, pb::RecoveryResult& result) {
   for (const auto& adoption : command.adoptions()) AdoptObject(state, adoption);
   for (const auto& check : command.object_checks()) ApplyObjectCheck(state, check);
@@ -122,6 +142,7 @@ void Reconcile(ShardState& state, const pb::RecoveryCommand::Reconcile& command,
   for (const Fid fid : command.fids_with_lost_chunks()) HandleLostChunks(state, fid, /*has_surviving_data=*/false);
   for (const auto& relocation : command.relocations()) ApplyExtentRelocation(state, relocation);
   HandleLostChunks(state, command.lost_chunks());
+  for (const uint64_t directory : command.closed_directories()) CloseDirectory(state, directory);
   for (const auto& finding : command.added_findings()) AddFinding(state, finding);
   for (const auto& relink : command.relinks()) RelinkInode(state, relink);
   for (const auto& name : command.recorded_names()) RecordFindingName(state, name);

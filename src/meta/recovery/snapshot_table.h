@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "meta/state/shard_state.h"
+#include "raft/replica.h"
 
 namespace firn::meta {
 
@@ -18,7 +19,8 @@ namespace firn::meta {
 class SnapshotTable {
  public:
   struct Backup {
-    std::shared_ptr<KeyValueReader> snapshot;  // Null until it is taken.
+    std::shared_ptr<KeyValueReader> snapshot;          // Null until it is taken.
+    std::shared_ptr<raft::Verification> verification;  // It begins after the snapshot.
     TimePoint last_use_time;
   };
 

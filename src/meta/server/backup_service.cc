@@ -13,6 +13,12 @@ namespace {
 constexpr Duration kIdleTimeout = 30s;
 constexpr size_t kMaxBackupCount = 16;
 constexpr uint64_t kScannedBytesPerRead = 2 * kMiB;
+// Above all records. A caller that limits its rate reads after it, to keep the snapshot.
+constexpr std::string_view kKeepaliveKey = "\xff";
+// Bounds the wait of the last call.
+constexpr uint64_t kMaxUnconfirmedBytes = 128 * kMiB;
+constexpr Duration kMaxVerificationWait = ShardRouter::kDefaultAttemptTimeout / 2;
+constexpr Duration kVerificationPollInterval = 5ms;
 
 // Turns a scan into pages.
 class PageCollector {
@@ -82,6 +88,8 @@ Task<Result<pb::TakeSnapshotResponse>> BackupService::TakeSnapshot(const CallCon
   core_.GetSnapshots().TakeSnapshot(request.backup_id());
   const Result<std::shared_ptr<KeyValueReader>> snapshot = co_await UseSnapshot(request.backup_id());
   FIRN_CO_RETURN_IF_ERROR(snapshot);
+  std::shared_ptr<raft::Verification>& verification = backups_.at(request.backup_id()).verification;
+  if (!verification) verification = core_.StartVerification();
   pb::TakeSnapshotResponse response;
   response.set_header((*snapshot)->Get(MakeKey(Table::kHeader)).value_or(""));
   const std::string prefix = MakeKey(Table::kDecision);
@@ -101,11 +109,37 @@ Task<Result<pb::ReadSnapshotResponse>> BackupService::ReadSnapshot(const CallCon
                                                                    const pb::ReadSnapshotRequest& request) {
   const Result<std::shared_ptr<KeyValueReader>> snapshot = co_await UseSnapshot(request.backup_id());
   FIRN_CO_RETURN_IF_ERROR(snapshot);
+  const std::shared_ptr<raft::Verification> verification = backups_.at(request.backup_id()).verification;
+  if (!verification)
+    co_return Status(pb::STALE, fmt::format("shard {} has not taken its snapshot", core_.GetShardId()));
+  if (request.after_key() == kKeepaliveKey) co_return pb::ReadSnapshotResponse();
+  FIRN_CO_RETURN_IF_ERROR(co_await WaitForMajority(*verification));
   const auto collector = std::make_shared<PageCollector>(request);
   co_await (*snapshot)->ScanInBackground(
       std::max(request.after_key() + '\0', std::string(raft::kFirstStateMachineKey)),
       [collector](std::string_view key, std::string_view value) { return collector->AddRecord(key, value); });
-  co_return collector->TakeResponse();
+  pb::ReadSnapshotResponse response = collector->TakeResponse();
+  verification->copied_bytes += response.scanned_bytes();
+  verification->has_copy_ended |= response.pages().empty();
+  if (response.pages().empty()) FIRN_CO_RETURN_IF_ERROR(co_await WaitForMajority(*verification));
+  co_return response;
+}
+
+// The checks follow the snapshot. An entry in between that has depended on a damaged record has ended this term.
+Task<Status> BackupService::WaitForMajority(const raft::Verification& verification) {
+  for (const TimePoint deadline = GetNow() + kMaxVerificationWait;; co_await Sleep(kVerificationPollInterval)) {
+    if (core_.IsDisputed()) {
+      co_return Status(pb::CORRUPTED,
+                       fmt::format("the replicas of shard {} differ, and no majority decides", core_.GetShardId()));
+    }
+    const bool may_copy = !verification.has_copy_ended &&
+                          verification.copied_bytes <= verification.confirmed_bytes + kMaxUnconfirmedBytes;
+    if (verification.is_complete || may_copy) co_return Status();
+    if (GetNow() >= deadline) {
+      co_return Status(pb::UNAVAILABLE,
+                       fmt::format("shard {} waits for a majority to confirm its snapshot", core_.GetShardId()));
+    }
+  }
 }
 
 Task<Result<pb::Empty>> BackupService::DropSnapshot(const CallContext& /*context*/,

@@ -18,6 +18,8 @@ class BackupService {
 
  private:
   Task<Result<std::shared_ptr<KeyValueReader>>> UseSnapshot(uint64_t backup_id);
+  // Waits until a majority has confirmed most of what has been read, or after the last page all of it.
+  Task<Status> WaitForMajority(const raft::Verification& verification);
   Task<> DropIdleBackups();
 
   LeaderCore& core_;

@@ -94,6 +94,13 @@ Task<Result<pb::CheckChunksResponse>> ChunkService::CheckChunks(const CallContex
         is_from_lost_history ? pb::VERDICT_GARBAGE : GetChunkVerdict(core_.GetState(), ChunkId::FromProto(chunk));
     response.add_verdicts(verdict == pb::VERDICT_GARBAGE && core_.IsDisputed() ? pb::VERDICT_PENDING : verdict);
   }
+  const auto read_garbage = [&] {
+    for (int index = 0; index < request.chunks_size(); ++index) {
+      if (response.verdicts(index) == pb::VERDICT_GARBAGE)
+        GetChunkVerdict(core_.GetState(), ChunkId::FromProto(request.chunks(index)));
+    }
+  };
+  co_await core_.ConfirmReads(read_garbage);
   co_return response;
 }
 

@@ -119,7 +119,8 @@ Task<> LeaderCore::WaitForRevocations(pb::Lease lease) {
 
 Task<Result<LeaderCore::Applied>> LeaderCore::Propose(pb::Command& command, TimePoint deadline) {
   for (bool has_waited = false;; has_waited = true) {
-    if (!command.has_history() && !command.has_recovery()) FIRN_CO_RETURN_IF_ERROR(CheckHistory());
+    if (!command.has_history() && !command.has_recovery() && !command.has_compare_records())
+      FIRN_CO_RETURN_IF_ERROR(CheckHistory());
     const TimePoint caller_deadline = GetCallerDeadline(command);
     if (GetNow() >= caller_deadline) co_return Status(pb::UNAVAILABLE, "the request's deadline has passed");
     command.set_time(GetWallTime());
@@ -241,6 +242,7 @@ void LeaderCore::HandleApplied(uint64_t index, const pb::Command& command, Shard
     if (step.has_remove_entry())
       sessions_.GetRemovalRates().RecordRemoval(step.remove_entry().parent(), requester.origin.client_id(), GetNow());
   }
+  witness_.RequestWitness();
   late_proposals_.Remove(index);
   if (auto proposal = proposals_.extract(index)) {
     proposal.mapped().applied.Set({index, std::move(outcome.result), std::move(change), std::move(owner_reports)});

@@ -9,6 +9,7 @@
 #include "meta/lease/session_table.h"
 #include "meta/recovery/snapshot_table.h"
 #include "meta/server/late_proposals.h"
+#include "meta/server/read_confirmer.h"
 #include "meta/server/storage_witness.h"
 #include "meta/state/history.h"
 #include "meta/state_machine.h"
@@ -52,6 +53,7 @@ class LeaderCore final : public LeaderContext {
   Task<Status> ConfirmLeadership() override;
   Status CheckHistory() const override;
   bool IsDisputed() const override { return resources_.replica.IsDisputed(); }
+  Task<> ConfirmReads(FunctionRef<void()> read) override { return read_confirmer_.ConfirmReads(read); }
   Task<Result<pb::CommandResult>> Execute(pb::Command command) override;
   Task<> WaitForRevocations(pb::Lease lease) override;
 
@@ -64,6 +66,8 @@ class LeaderCore final : public LeaderContext {
   const SessionStore& GetStoredSessions() const { return resources_.state_machine.GetSessions(); }
   SessionTable& GetSessions() { return sessions_; }
   SnapshotTable& GetSnapshots() { return snapshots_; }
+  std::shared_ptr<raft::Verification> StartVerification() { return resources_.replica.StartVerification(); }
+  ReadConfirmer& GetReadConfirmer() { return read_confirmer_; }
   StorageWitness& GetWitness() { return witness_; }
   LateProposals& GetLateProposals() { return late_proposals_; }
   // Comparable with ShardState::entry_index.
@@ -132,6 +136,7 @@ class LeaderCore final : public LeaderContext {
   absl::btree_multiset<Fid> awaited_fids_;
   Notifier intent_waiter_left_;
   Notifier intent_added_;
+  ReadConfirmer read_confirmer_{*this, GetState(), resources_.replica};
   TaskScope tasks_;
 };
 

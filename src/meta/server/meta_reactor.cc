@@ -15,6 +15,18 @@
 #include "meta/txn/methods.h"
 
 namespace firn::meta {
+namespace {
+
+template <typename Component, typename... Components>
+constexpr bool kIsOneOf = (std::is_same_v<Component, Components> || ...);
+
+// These change nothing that a client must witness, or have a field for the position. See cluster/response_trailer.h.
+template <typename Component>
+constexpr bool kNeedsNoTrailer =
+    kIsOneOf<Component, SessionService, ReadService, LockService, MutationService, QueryService, InspectionService,
+             HistoryService, BackupService, RecoveryService>;
+
+}  // namespace
 
 MetaReactor::MetaReactor(const Environment& environment, size_t index, raft::Host& host)
     : environment_(environment),
@@ -96,7 +108,14 @@ LeaderDispatcher<Component> MetaReactor::MakeDispatcher(Selector get_component) 
               }
               FIRN_RETURN_IF_ERROR((*leader)->core.CheckHistory());
             }
-            return Route{&std::invoke(get_component, **leader), &(*leader)->request_tasks};
+            Route route{&std::invoke(get_component, **leader), &(*leader)->request_tasks};
+            // A cold start must hear of the witnesses whatever the store holds.
+            if constexpr (!std::is_same_v<Component, HistoryService>)
+              route.read_confirmer = &(*leader)->core.GetReadConfirmer();
+            if (!kNeedsNoTrailer<Component> && context.role == kClientRole &&
+                GetFeatureLevel(router_.GetMap()) >= kFormat5Level)
+              route.witnessed_state = &(*leader)->core.GetState();
+            return route;
           }};
 }
 

@@ -37,6 +37,7 @@ class MutationService {
   Task<Result<LeaderCore::Applied>> ExecuteWritePart(pb::Command& command, uint32_t age_ms);
   Task<Result<LeaderCore::Applied>> ReplaceAnyTarget(pb::Command& command, uint32_t age_ms);
   Task<Result<LeaderCore::Applied>> Execute(pb::Command& command, uint32_t age_ms);
+  Task<Status> WaitForParent(Fid parent);
   Task<Result<LeaderCore::Applied>> RunTransaction(pb::Command& command, const pb::MoveTicket& ticket);
   Result<Plan> MakePlan(const pb::MutateCommand& command) const;
 

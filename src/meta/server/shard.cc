@@ -77,7 +77,11 @@ void Shard::Apply(uint64_t index, std::string_view command_bytes, WriteBatch& ba
   ShardStateMachine::Outcome outcome;
   RunRecordingFailure(environment_, state_machine_.GetState().shard(), index,
                       [&] { outcome = state_machine_.Apply(index, command, batch); });
-  if (!leader_) return;
+  if (leader_) unpublished_entry_ = {index, std::move(command), std::move(outcome)};
+}
+
+void Shard::PublishOutcome() {
+  auto [index, command, outcome] = std::move(unpublished_entry_);
   if (outcome.is_reloaded) {
     leader_.reset();
     return StartLeading(leading_term_);

@@ -96,12 +96,20 @@ class Shard final : public HostedReplica, public raft::StateMachine {
   bool IsTransferCheap() override { return leader_ && leader_->core.GetSessions().AreAllSessionsPolling(); }
 
   void Apply(uint64_t index, std::string_view command_bytes, WriteBatch& batch) override;
+  uint64_t GetOutcomeHash() const override { return state_machine_.GetState().outcome_hash(); }
+  void PublishOutcome() override;
   void Reload() override;
   std::shared_ptr<raft::CheckpointVerifier> CreateVerifier() const override;
   void StartLeading(uint64_t term) override;
   void StopLeading() override;
 
  private:
+  struct AppliedEntry {
+    uint64_t index = 0;
+    pb::Command command;
+    ShardStateMachine::Outcome outcome;
+  };
+
   Status CheckFormatVersion() const;
 
   const Environment& environment_;
@@ -112,6 +120,7 @@ class Shard final : public HostedReplica, public raft::StateMachine {
   std::unique_ptr<raft::Replica> replica_;
   std::unique_ptr<Leader> leader_;
   uint64_t leading_term_ = 0;
+  AppliedEntry unpublished_entry_;  // Only while leading.
 };
 
 }  // namespace firn::meta

@@ -11,7 +11,8 @@ constexpr Duration kPositionInterval = 10ms;
 }  // namespace
 
 void StorageWitness::RequestWitness() {
-  if (tasks_.GetTaskCount() == 0) tasks_.Spawn(SendPositions());
+  if (tasks_.GetTaskCount() == 0 && requested_count_ < state_.header().history().position().change_count())
+    tasks_.Spawn(SendPositions());
 }
 
 Task<> StorageWitness::SendPositions() {

@@ -13,7 +13,7 @@ class StorageWitness {
  public:
   explicit StorageWitness(const ShardState& state) : state_(state) {}
 
-  // Sends the position to a node: at once, or 10 ms after the previous one.
+  // Follows each entry. Sends the position to a node if it has a new change: at once, or 10 ms after the previous one.
   void RequestWitness();
 
   // For a claim that the shard's history contains.

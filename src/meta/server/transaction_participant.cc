@@ -54,8 +54,6 @@ Task<Result<pb::PrepareResponse>> TransactionParticipant::Prepare(const CallCont
   if (MoveLockQueue::IsMoveLock(command.prepare())) co_return co_await move_lock_queue_.Acquire(command);
   Result<pb::PrepareResponse> response = co_await PrepareIntent(core_, command);
   FIRN_CO_RETURN_IF_ERROR(response);
-  // The client's reply may precede this shard's commit.
-  core_.GetWitness().RequestWitness();
   *response->mutable_leader_time() = core_.GetLeaderTime();
   co_return response;
 }

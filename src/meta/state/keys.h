@@ -12,6 +12,7 @@ namespace firn::meta {
 // The first byte of each key in a shard's store. Integers in keys are big-endian. Part of the stored format.
 enum class Table : char {
   kHeader = 'H',           // -> ShardHeader
+  kOutcomeHash = 'W',      // -> the hash of all entries' writes and results, in 8 bytes
   kBranch = 'B',           // branch id -> the HistoryPosition at which it ended, if it has a change
   kFinding = 'b',          // complement of a fid -> RecoveryFinding, during a restore
   kInode = 'i',            // fid -> Inode

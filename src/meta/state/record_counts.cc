@@ -5,11 +5,12 @@
 
 #include "meta/state/inode_encoding.h"
 #include "meta/state/inventory_index.h"
-#include "meta/state/keys.h"
+#include "meta/state/table_traits.h"
 
 namespace firn::meta {
 
 void CountRecord(std::string_view key, std::string_view value, pb::RecordCounts& counts) {
+  if (!GetTableTraits(key).is_counted) return;
   switch (const auto table = static_cast<Table>(key.front())) {
     case Table::kInode: {
       const InodeReferences references = DecodeReferences(value);
@@ -46,7 +47,7 @@ void CountRecord(std::string_view key, std::string_view value, pb::RecordCounts&
       counts.set_chunk_references(counts.chunk_references() + ConsumeBigEndian<uint32_t>(value));
       break;
     default:
-      break;
+      AbortProcess(fmt::format("table {} is_counted, but CountRecord has no case for it", key.front()));
   }
 }
 

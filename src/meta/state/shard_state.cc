@@ -4,6 +4,7 @@
 
 #include <tuple>
 
+#include "common/checksum.h"
 #include "common/command_rules.h"
 #include "common/reclamation.h"
 #include "common/versions.h"
@@ -12,7 +13,9 @@
 #include "meta/state/lease_keys.h"
 #include "meta/state/pins.h"
 #include "meta/state/policy_index.h"
+#include "meta/state/restrictions.h"
 #include "meta/state/stage_shares.h"
+#include "meta/state/table_traits.h"
 #include "meta/state/versions.h"
 
 namespace firn::meta {
@@ -35,13 +38,6 @@ void SetUnstoredAttributes(const pb::ShardHeader& header, Fid fid, pb::Inode& in
                                                       std::min(inode.released_length(), data_size));
   inode.set_resident_bytes(GetResidentBytes(inode));
   AddVersionOffset(header, inode);
-}
-
-// Whether the loss of a change to this record would be visible to a user.
-bool IsVisibleRecord(std::string_view key, pb::CommandVersion version) {
-  const auto table = static_cast<Table>(key.front());
-  return table == Table::kInode || table == Table::kEntry || table == Table::kXattrs || table == Table::kQuota ||
-         table == Table::kStage || (table == Table::kIntent && rules::kIntentsCountAsChanges.AppliesTo(version));
 }
 
 void UpdateReclamationIndex(ShardState& state, const pb::Attributes& previous, bool needs_reclamation) {
@@ -91,10 +87,17 @@ void ShardState::Reload() {
   pb::ShardHeader initial_header;
   initial_header.set_format_version(kShardFormatVersion);
   header_ = GetRecord<pb::ShardHeader>(MakeKey(Table::kHeader)).value_or(initial_header);
+  // A restore reloads inside an entry, and may have deleted the record.
+  if (!is_in_entry_) {
+    const std::string stored_hash = Get(MakeKey(Table::kOutcomeHash)).value_or(std::string(sizeof(uint64_t), '\0'));
+    std::string_view bytes = stored_hash;
+    outcome_hash_ = ConsumeBigEndian<uint64_t>(bytes);
+  }
   if (header_.format_version() == kShardFormatVersion) usage_.Reload();
 }
 
 void ShardState::BeginEntry(uint64_t index, WallTime time, pb::CommandVersion version) {
+  is_in_entry_ = true;
   entry_index_ = index;
   entry_time_ = time;
   entry_version_ = version;
@@ -104,7 +107,7 @@ void ShardState::BeginEntry(uint64_t index, WallTime time, pb::CommandVersion ve
   effects_.changed_leases.reserve(kTypicalChangedLeaseCount);
 }
 
-Effects ShardState::FinishEntry(WriteBatch& batch) {
+Effects ShardState::FinishEntry(WriteBatch& batch, const pb::CommandResult& result) {
   FinishChunkReferences();
   inventory_.FinishEntry();
   if (std::exchange(is_history_changed_, false)) {
@@ -119,8 +122,25 @@ Effects ShardState::FinishEntry(WriteBatch& batch) {
   change_author_ = {};
   writes_.clear();
   prefetched_.clear();
+  if (rules::kOutcomesAreHashed.AppliesTo(entry_version_)) UpdateOutcomeHash(result, batch);
   store_.Write(batch);
+  is_in_entry_ = false;
   return std::exchange(effects_, {});
+}
+
+void ShardState::UpdateOutcomeHash(const pb::CommandResult& result, WriteBatch& batch) {
+  uint64_t hash = ComputeHash(result.SerializeAsString(), outcome_hash_);
+  for (const WriteBatch::Operation& operation : batch.operations)
+    hash = ComputeHash(operation.value, ComputeHash(operation.key, hash + static_cast<uint64_t>(operation.kind)));
+  outcome_hash_ = hash | 1;
+  std::string value;
+  AppendBigEndian(value, outcome_hash_);
+  batch.Put(MakeKey(Table::kOutcomeHash), std::move(value));
+}
+
+// A cached record may have been read by a log entry whose outcome did not depend on it.
+void ShardState::RecordRead(Table table, Fid fid) const {
+  if (IsRecordingReads()) read_recorder_->RecordRead(MakeKey(table, fid), {});
 }
 
 pb::ShardHeader& ShardState::mutable_header() {
@@ -137,10 +157,20 @@ std::optional<std::string> ShardState::Get(std::string_view key) const {
   for (const Overlay* overlay : {&writes_, &prefetched_}) {
     if (const auto record = overlay->find(ToOverlayKey(key)); record != overlay->end()) return record->second;
   }
+  if (IsRecordingReads()) read_recorder_->RecordRead(key, {});
   return store_.Get(key);
 }
 
 void ShardState::Scan(std::string_view begin, std::string_view end, KeyValueReader::Visitor visitor) const {
+  if (IsRecordingReads()) {
+    std::string visited_end(end);
+    store_.Scan(begin, end, [&](std::string_view key, std::string_view value) {
+      if (visitor(key, value)) return true;
+      visited_end.assign(key).push_back('\0');
+      return false;
+    });
+    return read_recorder_->RecordRead(begin, visited_end.empty() ? "\xff" : visited_end);
+  }
   ScanWithOverlay(writes_, begin, end, visitor,
                   [&](KeyValueReader::Visitor stored) { store_.Scan(begin, end, stored); });
 }
@@ -161,17 +191,24 @@ void ShardState::Write(std::string key, std::optional<std::string> value) {
   if (key.starts_with(static_cast<char>(Table::kDirectoryLayout))) decoded_layouts_.fill({});
   if (key.starts_with(static_cast<char>(Table::kDetachedObject)) || key.starts_with(static_cast<char>(Table::kPurge)))
     inventory_.RecordObjectWrite(key, value);
-  if (rules::kVisibleRecordsCountAsChanges.AppliesTo(entry_version_) && IsVisibleRecord(key, entry_version_))
-    mutable_header();
+  if (const auto rule = GetTableTraits(key).change_rule; rule && rule->AppliesTo(entry_version_)) mutable_header();
   writes_.insert_or_assign(std::move(key), std::move(value));
 }
 
 std::optional<pb::Inode> ShardState::GetInode(Fid fid) const {
+  RecordRead(Table::kInode, fid);
   const DecodedInode& slot = GetDecodedInodeSlot(fid);
   return slot.fid == fid && slot.inode ? std::optional(*slot.inode) : LoadInode(fid);
 }
 
+pb::Inode ShardState::GetCheckedInode(Fid fid) const {
+  std::optional<pb::Inode> inode = GetInode(fid);
+  FIRN_CHECK(inode.has_value(), "this node's store of shard {} lacks inode {:#x}", shard_, fid);
+  return std::move(*inode);
+}
+
 std::shared_ptr<const pb::Inode> ShardState::GetSharedInode(Fid fid) const {
+  RecordRead(Table::kInode, fid);
   DecodedInode& slot = GetDecodedInodeSlot(fid);
   if (slot.fid != fid) {
     std::optional<pb::Inode> inode = LoadInode(fid);
@@ -213,6 +250,7 @@ void ShardState::PutInode(pb::Inode& inode) {
     LogInodeChange(*this, *previous, inode);
     UpdateReclamationIndex(*this, previous->attributes(), NeedsReclamation(attributes));
     UpdateStageShares(*this, *previous, inode);
+    RecordRestriction(*this, previous->attributes(), attributes);
     const uint32_t bits = GetChangedBits(*previous, inode);
     if (bits != 0) effects_.changed_leases.push_back(MakeInodeLease(fid, bits));
   }
@@ -259,6 +297,7 @@ Fid ShardState::AllocateFid() {
 }
 
 std::shared_ptr<const pb::DirectoryLayout> ShardState::GetDirectoryLayout(Fid fid) const {
+  RecordRead(Table::kDirectoryLayout, fid);
   auto& [slot_fid, layout] = decoded_layouts_[fid % decoded_layouts_.size()];
   if (std::exchange(slot_fid, fid) != fid || !layout) {
     layout = std::make_shared<pb::DirectoryLayout>(

@@ -61,7 +61,17 @@ class ShardState {
 
   void BeginEntry(uint64_t index, WallTime time, pb::CommandVersion version);
   // Adds the entry's changes to `batch` and writes it.
-  Effects FinishEntry(WriteBatch& batch);
+  Effects FinishEntry(WriteBatch& batch, const pb::CommandResult& result = pb::CommandResult::default_instance());
+  // See raft::StateMachine::GetOutcomeHash.
+  uint64_t outcome_hash() const { return outcome_hash_; }
+
+  // Gets the reads outside of log entries.
+  struct ReadRecorder {
+    virtual ~ReadRecorder() = default;
+    // An empty `end` stands for the single key `begin`.
+    virtual void RecordRead(std::string_view begin, std::string_view end) = 0;
+  };
+  void SetReadRecorder(ReadRecorder* recorder) const { read_recorder_ = recorder; }
 
   ShardId shard() const { return shard_; }
   // Of the entry being applied. The index is unique, so it serves as an id and as an epoch.
@@ -98,6 +108,8 @@ class ShardState {
   }
 
   std::optional<pb::Inode> GetInode(Fid fid) const;
+  // For an inode that other records name. Only a diverged store lacks it, and then the process aborts.
+  pb::Inode GetCheckedInode(Fid fid) const;
   pb::Inode DecodeStoredInode(Fid fid, std::string_view value) const;
   // For an inode that is only read, or is about to be read again: it stays decoded. Returns null if it does not exist.
   std::shared_ptr<const pb::Inode> GetSharedInode(Fid fid) const;
@@ -137,6 +149,9 @@ class ShardState {
 
   DecodedInode& GetDecodedInodeSlot(Fid fid) const { return decoded_inodes_[fid % decoded_inodes_.size()]; }
   std::optional<pb::Inode> LoadInode(Fid fid) const;
+  bool IsRecordingReads() const { return read_recorder_ != nullptr && !is_in_entry_; }
+  void RecordRead(Table table, Fid fid) const;
+  void UpdateOutcomeHash(const pb::CommandResult& result, WriteBatch& batch);
   void Write(std::string key, std::optional<std::string> value);
   void FinishChunkReferences();
   void CountEntries(int delta);
@@ -145,12 +160,15 @@ class ShardState {
   const ShardId shard_;
   KeyValueStore& store_;
   pb::ShardHeader header_;
+  uint64_t outcome_hash_ = 0;
+  mutable ReadRecorder* read_recorder_ = nullptr;
 
   uint64_t entry_index_ = 0;
   WallTime entry_time_ = 0;
   pb::CommandVersion entry_version_ = pb::COMMAND_VERSION_INITIAL;
   ChangeAuthor change_author_;
   int extent_budget_ = 0;
+  bool is_in_entry_ = false;
   bool is_header_changed_ = false;
   bool is_history_changed_ = false;
   Overlay writes_;

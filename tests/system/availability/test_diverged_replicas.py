@@ -9,6 +9,7 @@ import pytest
 from support.campaign import run_checked_load
 from support.disk_faults import flip_bit
 from support.files import KIB, assert_same_bytes, write_file
+from support.recovery import run_operator_command, swap_metadata_disks
 from support.waiting import wait_until
 
 pytestmark = pytest.mark.cluster_options(shards=1, leader_balancing_delay="1s")
@@ -70,6 +71,33 @@ def test_diverged_replica_is_rebuilt_under_load(cluster):
 def delete_table(cluster, node, table):
     command = [cluster.binary_directory / "firn_delete_records", Path(node.data_dir) / "shard-1", table.hex()]
     assert int(subprocess.check_output(command)) > 0
+
+
+@pytest.mark.cluster_options(meta_scrub_interval="0s")
+def test_backup_has_the_records_that_only_the_leader_has_lost(cluster):
+    """No record count covers extended attributes."""
+    path = cluster.mounts[0] / "file"
+    path.touch()
+    os.setxattr(path, "user.origin", b"run 17")
+    node = cluster.get_process("meta-0")
+    cluster.kill(node)
+    cluster.wipe(node)
+    cluster.start(node)
+    wait_until_leading(cluster, "meta-0")
+    node = cluster.get_process("meta-0")
+    cluster.kill(node)
+    delete_table(cluster, node, b"X")
+    cluster.start(node)
+    wait_until_leading(cluster, "meta-0")
+    backup_directory = cluster.scratch_directory / "backup"
+
+    run_operator_command(cluster, "backup", "create", backup_directory)
+
+    cluster.kill(*cluster.list_processes("mount"))
+    swap_metadata_disks(cluster)
+    run_operator_command(cluster, "backup", "restore", backup_directory)
+    cluster.start_all()
+    assert os.getxattr(path, "user.origin") == b"run 17"
 
 
 def start_until_aborted(cluster, name):

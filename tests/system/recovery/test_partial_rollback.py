@@ -2,6 +2,7 @@
 
 import errno
 import itertools
+import os
 import shutil
 import time
 from pathlib import Path
@@ -55,7 +56,7 @@ def roll_back_second_shard(cluster, change_names):
     cluster.start_all()
     cluster.run_firn("fsck", cluster.mounts[0])
     lines = (line.split() for line in report.splitlines() if not line.startswith("Shard"))
-    return [(kind, cluster.mounts[0] / path[1:]) for kind, path in lines]
+    return [(kind, cluster.mounts[0] / path[1:]) for kind, path, *_ in lines]
 
 
 @pytest.mark.parametrize("spans_shards", [False, True])
@@ -103,6 +104,57 @@ def test_revived_directory_exposes_nothing_that_was_written_in_a_private_one(clu
     roll_back_second_shard(cluster, lambda: (tree.rename(target / "tree") / "file").write_text("secret"))
 
     assert path.read_text() == "secret"
+    assert OTHER_USER.call(get_errno, path.read_text) == errno.EACCES
+
+
+def create_public_file_below(cluster, directory):
+    """The file and its directory are on shard 1."""
+    path = create_directory_on_shard(directory, 1) / "file"
+    path.write_text("draft")
+    assert OTHER_USER.call(path.read_text) == "draft"
+    return path
+
+
+@pytest.mark.parametrize("change", ["chmod", "move", "chown"])
+def test_directory_whose_restriction_is_rolled_back_is_closed(cluster, change):
+    _, second = create_directory_on_each_shard(cluster)
+    directory = create_directory_on_shard(second, 2)
+    private_directory = create_directory_on_shard(cluster.mounts[0], 2)
+    private_directory.chmod(0o700)
+    if change == "chown":
+        os.chown(directory, OTHER_USER.uid, 0)
+        directory.chmod(0o700)
+    path = create_public_file_below(cluster, directory)
+
+    def restrict_and_write():
+        new_directory = directory
+        if change == "move":
+            new_directory = directory.rename(private_directory / "moved")
+        elif change == "chown":
+            os.chown(directory, 0, 0)
+        else:
+            directory.chmod(0o750)
+        (new_directory / path.relative_to(directory)).write_text("secret")
+
+    assert roll_back_second_shard(cluster, restrict_and_write) == [("closed", directory)]
+    assert path.read_text() == "secret"
+    assert OTHER_USER.call(get_errno, path.read_text) == errno.EACCES
+
+
+def test_root_is_closed_if_no_witness_names_all_restricted_directories(cluster):
+    _, second = create_directory_on_each_shard(cluster)
+    other_directory = create_directory_on_shard(cluster.mounts[0], 2)
+    path = create_public_file_below(cluster, second)
+
+    def restrict_and_write():
+        second.chmod(0o700)
+        path.write_text("secret")
+        for mode in [0o755, 0o700] * 40:
+            other_directory.chmod(mode)
+
+    report = roll_back_second_shard(cluster, restrict_and_write)
+
+    assert sorted(report) == [("closed", cluster.mounts[0]), ("closed", other_directory)]
     assert OTHER_USER.call(get_errno, path.read_text) == errno.EACCES
 
 

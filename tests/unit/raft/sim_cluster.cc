@@ -11,6 +11,9 @@
 namespace firn::raft {
 namespace {
 
+constexpr int kKeyCount = 61;
+
+std::string MakeKey(bool is_even, uint64_t number) { return fmt::format("{}{}", is_even ? "key" : "\xff\xff", number); }
 std::string GetStorePath(GroupId group) { return fmt::format("store{}", group); }
 uint64_t GetNumber(const KeyValueReader& store, std::string_view key) {
   return std::stoull(store.Get(key).value_or("0"));
@@ -24,16 +27,24 @@ class CheckingStateMachine final : public StateMachine {
   // Each command reads and then replaces or deletes one of many keys, so a wrong checkpoint changes a later digest.
   void Apply(uint64_t index, std::string_view command, WriteBatch& batch) override {
     const uint64_t hash = ComputeHash(command, GetNumber(store_, "digest"));
-    const std::string key = fmt::format("{}{}", hash % 2 == 0 ? "key" : "\xff\xff", hash % 61);
+    const std::string key = MakeKey(hash % 2 == 0, hash % kKeyCount);
     const GroupHistory::Step step{GetNumber(store_, "index"), ComputeHash(store_.Get(key).value_or(""), hash)};
-    CheckStep(index, step);
+    if (!history_.damaged_nodes.contains(node_)) CheckStep(index, step);
     if (const auto proposal = proposals_.extract(index)) EXPECT_EQ(proposal.mapped(), command);
-    if (is_leading_) history_.acknowledged_index = std::max(history_.acknowledged_index, index);
 
     hash % 7 == 0 ? batch.Delete(key) : batch.Put(key, std::string(command.substr(0, 200)));
     batch.Put("index", std::to_string(index));
     batch.Put("digest", std::to_string(step.digest));
     store_.Write(batch);
+  }
+
+  uint64_t GetOutcomeHash() const override { return GetNumber(store_, "digest"); }
+
+  void PublishOutcome() override {
+    const uint64_t index = GetNumber(store_, "index");
+    EXPECT_TRUE(is_leading_);
+    EXPECT_EQ(GetOutcomeHash(), history_.steps[index].digest) << "node " << node_ << " acknowledges index " << index;
+    history_.acknowledged_index = std::max(history_.acknowledged_index, index);
   }
 
   void Reload() override {
@@ -137,6 +148,24 @@ SimCluster::SimCluster(SimClusterOptions options) : options_(options), world_(op
 
 sim::MemoryStore& SimCluster::GetStore(NodeId node, GroupId group) {
   return *GetNode(node).GetDisk().FindStore(GetStorePath(group));
+}
+
+void SimCluster::DamageStore(NodeId node, GroupId group, bool changes_outcomes) {
+  histories_[group].damaged_nodes.insert(node);
+  WriteBatch batch;
+  batch.Put("unread", std::to_string(node));
+  for (int number = 0; changes_outcomes && number < kKeyCount; ++number) {
+    for (const bool is_even : {false, true}) batch.Put(MakeKey(is_even, number), std::to_string(node));
+  }
+  sim::MemoryStore& store = GetStore(node, group);
+  store.Write(batch);
+  store.MarkSynced(store.GetBatchCount());
+}
+
+pb::ReplicaStatus SimCluster::GetStatus(NodeId node, GroupId group) {
+  pb::ReplicaStatus status;
+  CallReplica(node, group, [&](Replica& replica) { status = replica.GetStatus(); });
+  return status;
 }
 
 bool SimCluster::CallReplica(NodeId node, GroupId group, FunctionRef<void(Replica&)> function) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -17,6 +18,7 @@ struct GroupHistory {
   };
   std::map<uint64_t, Step> steps;
   std::map<uint64_t, NodeId> leaders_by_term;
+  std::set<NodeId> damaged_nodes;  // Only what they acknowledge is checked.
   uint64_t acknowledged_index = 0;
   int checkpoint_count = 0;
 };
@@ -46,6 +48,9 @@ class SimCluster {
   // The node whose replica holds a read lease, or 0. Checks that there is only one, and that its store is up to date.
   NodeId FindLeader(GroupId group);
   bool IsCurrent(NodeId node);
+  pb::ReplicaStatus GetStatus(NodeId node, GroupId group);
+  // Changes the store beneath the replica, in a way that differs for each node.
+  void DamageStore(NodeId node, GroupId group, bool changes_outcomes);
   // Waits until every group has a leader and every running member is current.
   [[nodiscard]] bool WaitUntilHealthy(Duration timeout = 5s);
 
