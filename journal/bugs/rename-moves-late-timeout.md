@@ -11,6 +11,7 @@ the kernel moves to `y`. The mount noticed the late thread, but invalidated only
 | The rename waits for the dentry's timeout | Not built. It would cost 1 s on any busy machine, and the thread can be later still |
 | Invalidate the target too | Chosen, both for a reply that is processed during the rename and for a later one |
 
-**Left.** The mount has no lease on the target, so another mount's change does not wait for that invalidation. The old name is visible from the thread's return until the mount has noticed it, and no longer for up to 1 s.
+**Second fix.** At first the mount had no lease on the target, so another mount's change did not wait for that invalidation. The test passed only by the phase of an 8 ms poll, and failed when another
+change removed a request. The target is now leased and tracked like the reply's own names. The same test then showed a reply that was processed after the rename's own lookup, which still counted as the end of the grant.
 
 **Test.** `MoveRaceTest.LateLookupOfTheSourceDoesNotCacheTheTarget`.

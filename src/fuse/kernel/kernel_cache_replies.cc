@@ -26,7 +26,7 @@ std::shared_ptr<KernelCache::Reply> KernelCache::GetReply(const CallRecord& call
 Task<> KernelCache::FollowReply(std::shared_ptr<Reply> reply) {
   co_await reply->is_awaited.TakeUntil(reply->time + kFirstCheckDelay);
   if (!reply->HasNextRequest()) {
-    const auto position = awaited_replies_.insert(awaited_replies_.end(), reply.get());
+    const auto position = awaited_replies_.insert(awaited_replies_.end(), reply);
     const absl::Cleanup end_wait = [&] { awaited_replies_.erase(position); };
     TaskScope name_checker;
     name_checker.Spawn(CheckNames(*reply));
@@ -39,6 +39,7 @@ Task<> KernelCache::FollowReply(std::shared_ptr<Reply> reply) {
     Entry& entry = position->second;
     std::erase(entry.replies, reply);
     if (!is_late) continue;
+    entry.ending_threads.clear();  // The reply may have undone their lookups.
     entry.reply_time = GetNow();
     entry.expiry = std::max(entry.expiry, entry.reply_time + name.timeout);
     tasks_.Spawn(InvalidateEntry(name.key));
@@ -48,9 +49,13 @@ Task<> KernelCache::FollowReply(std::shared_ptr<Reply> reply) {
 }
 
 void KernelCache::RecordOwnMove(const EntryKey& source, const EntryKey& target) {
-  for (Reply* reply : awaited_replies_) {
+  for (const std::shared_ptr<Reply>& reply : awaited_replies_) {
     const auto name = std::ranges::find(reply->names, source, &Reply::Name::key);
-    if (name != reply->names.end()) reply->names.push_back({target, name->fid, name->timeout});
+    if (name == reply->names.end()) continue;
+    Entry& entry = entries_[target];
+    entry.fid = name->fid;
+    entry.replies.push_back(reply);
+    reply->names.push_back({target, name->fid, name->timeout});
   }
   // Only a reply that was processed late, during the rename, leaves the source cached.
   if (!IsCached(source)) return;
@@ -63,7 +68,10 @@ void KernelCache::RecordOwnMove(const EntryKey& source, const EntryKey& target) 
 
 Task<> KernelCache::CheckNames(const Reply& reply) {
   co_await Sleep(kLeaseMargin);
-  for (std::vector<Reply::Name> names = reply.names; name_checker_ && !names.empty();) {
+  std::vector<Reply::Name> names;
+  for (size_t name_count = 0; name_checker_;) {
+    // RecordOwnMove adds names.
+    for (; name_count < reply.names.size(); ++name_count) names.push_back(reply.names[name_count]);
     std::vector<Reply::Name> current_names;
     for (Reply::Name& name : names) {
       if (!nodes_.IsKnown(name.key.first)) continue;
