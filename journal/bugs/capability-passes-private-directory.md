@@ -14,7 +14,7 @@ refused. So does a mount with `root_squash`. Such a user can usually read `clien
 | Fail the read of the directory's ACL with another error than `EACCES`, which no capability overrides | The kernel reads no ACL if the mode has no group bits |
 | Give the directory an unmapped group, for which no capability applies | It stops root too, and all changes in the directory |
 | Fail the thread's next request with `ESTALE`, so that the kernel looks up the whole path | `cd private/public && cat file` passes: `chdir` sends no request, and the retry starts below |
-| Refuse the thread's requests below any directory that it may not search | Chosen. The result does not depend on the cache |
+| Refuse the thread's requests below any directory that it may not search | Chosen at first. The result does not depend on the cache |
 
 `CapabilityGuard` follows the locations in `NodeTable` to the root, with the attributes that the kernel was last given. It allows what the capability cannot have caused: a directory whose owner or group is
 not mapped in the thread's user namespace, as in a rootless container, and one above a bind mount or the root of the thread. It cannot tell how a working directory was entered, so it refuses that too,
@@ -23,8 +23,12 @@ although 0.3.0 allowed it, and although the same user is allowed without the cap
 The first version refused two more calls wrongly. In a chroot, `mountinfo` lists no mount that contains the root, so every file gave `EACCES`. And a file was judged by its last cached name, so
 for 30 s it stayed refused under another link or a new name. The thread's own lookup of the file now takes precedence.
 
-**Left.** `stat`, `access`, `chdir`, `O_PATH` and a watch of a cached name can send no request. With `--cache-file-names`, a file's directory is known only for the last 16,384 cached names.
+**Second fix.** An independent model-written review found that no check of requests can be complete: `stat`, `access`, `chdir`, `O_PATH` and a watch of a cached name send none. So the guard is gone, and the kernel
+again caches no name in a directory that some user may not search. That also ends the false `EACCES` in a working directory.
 
-**Cost.** One `capget` in each lookup, open and removal by a user other than root. `/proc` is read only for a thread that has a capability. Not timed.
+Two cheaper forms were rejected on paper. Uncached attributes of the private directory cost as many requests as the lookup. Cached names in a private directory below an equally private one are exposed to a process that works there.
+
+**Cost.** For each such directory in a path: one `LOOKUP`, and one `GETXATTR` unless the caller owns the next directory or is root. `test_path_costs.py` counts both. A `chmod` of a directory again ends its cached names.
+The first version of this fix added a `GETATTR` and a second ACL read to most walks, because a lookup that `LookupGuard` had checked lost its timeouts. It now takes them from the leases again.
 
 **Tests.** `test_kernel_permissions.py`.

@@ -71,8 +71,6 @@ struct ClientOptions {
   // Reads update the atime by the rule of `relatime`. Off, because a tool's reads are no use of a file; a mount sets
   // it.
   bool updates_access_times = false;
-  // The observer checks a directory's search permission before each use of a name in it.
-  bool observer_checks_search_permission = false;
   bool is_successor = false;          // It opens no session before Client::ResumeSessions.
   CacheObserver* observer = nullptr;  // Must outlive the client.
   ChunkClient* chunks = nullptr;      // Replaces the default one. Must outlive the client.

@@ -2,7 +2,6 @@
 
 #include <functional>
 
-#include "fuse/kernel/raw_replies.h"
 #include "fuse/request_router.h"
 
 namespace firn {
@@ -15,7 +14,7 @@ MountServer::MountServer(MountOptions& options, Network& network, fuse_session* 
       dispatcher_(dispatcher),
       notifier_(session),
       lock_prober_(session, notifier_, nodes_, absolute(options.mount_point)),
-      kernel_cache_(notifier_, nodes_, options.cache_file_names, options.config.root_squash),
+      kernel_cache_(notifier_, nodes_, options.cache_file_names),
       page_cache_(notifier_, options.mount_point, device),
       client_(network, options.config, AddObserver(options.client)) {
   dispatcher_.inode_locks = &inode_locks_;
@@ -57,7 +56,6 @@ Task<Status> MountServer::Run() {
 ClientOptions MountServer::AddObserver(ClientOptions options) {
   options.observer = &observer_;
   options.is_successor = options_.takes_over;
-  options.observer_checks_search_permission = !options_.config.root_squash;
   options.idle_session_timeout = Duration::max();  // OwnerTracker needs a session while the kernel has an inode.
   return options;
 }
@@ -89,8 +87,6 @@ void MountServer::DispatchRequest(const fuse_buf& buffer) {
   dispatcher_.raw_request = {static_cast<const char*>(buffer.mem), buffer.size};
   if (header.opcode == FUSE_INIT) dispatcher_.init_request = dispatcher_.raw_request;
   if (lock_prober_.ServeRequest(header) || expiry_probe_.ServeRequest(header)) return;
-  if (dispatcher_.handlers && dispatcher_.handlers->capabilities.IsDenied(header, dispatcher_.calls))
-    return ReplyToRawRequest(session_, header, EACCES);
   RouteRequest(session_, buffer);
 }
 

@@ -1,7 +1,6 @@
 #include "runtime/kernel.h"
 
 #include <fcntl.h>
-#include <linux/capability.h>
 #include <sched.h>
 #include <sys/statfs.h>
 #include <sys/syscall.h>
@@ -67,12 +66,6 @@ std::string Kernel::ReadThreadString(pid_t thread, uintptr_t address) {
   std::array<char, PATH_MAX> text = {};
   memory.seekg(static_cast<std::streamoff>(address)).get(text.data(), text.size(), '\0');
   return text.data();
-}
-
-uint32_t Kernel::ReadCapabilities(pid_t thread) {
-  __user_cap_header_struct header = {.version = _LINUX_CAPABILITY_VERSION_3, .pid = thread};
-  std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> sets = {};
-  return syscall(SYS_capget, &header, sets.data()) == 0 ? sets.front().effective : 0;
 }
 
 std::vector<pid_t> Kernel::ListThreads(pid_t process) { return ListIds(fmt::format("/proc/{}/task", process)); }

@@ -33,8 +33,6 @@ class Kernel {
   virtual int OpenThreadFile(pid_t thread, std::string_view name);
   // The string at `address`, up to PATH_MAX bytes.
   virtual std::string ReadThreadString(pid_t thread, uintptr_t address);
-  // The first 32 of its effective capabilities, as a bit set.
-  virtual uint32_t ReadCapabilities(pid_t thread);
   virtual std::vector<pid_t> ListThreads(pid_t process);
   virtual std::vector<pid_t> ListProcesses();
 

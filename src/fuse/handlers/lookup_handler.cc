@@ -50,8 +50,6 @@ Task<> LookupHandler::Lookup(fuse_req_t handle, EntryKey key) {
   CallRecord& call = request.GetCall();
   co_await request.HoldLookupLocks(serial_lookups_.MayHaveQueue(key) ? LockMode::kSerialLookup : LockMode::kLookup);
   if (follower_.IsOwnThread(request)) co_return co_await LookupOwnDirectory(request, std::move(key));
-  if (capabilities_.IsDenied(*fuse_req_ctx(handle), key.first))
-    co_return co_await ReplyError(request, std::move(key), pb::ACCESS_DENIED);
   co_await request.ContinuePathWalk(key.second);
   kernel_cache_.GetDirectoryTimes().RecordLookup(key);
   kernel_cache_.RepeatMissedInvalidation(parent);
@@ -79,6 +77,12 @@ Task<> LookupHandler::Lookup(fuse_req_t handle, EntryKey key) {
     if (reply == LookupGuard::Reply::kPlaceholder) co_return replier_.ReplyPlaceholder(request, key, *attributes);
     if (reply == LookupGuard::Reply::kAbsent) inode = pb::NOT_FOUND;
     if (inode.ok()) inode->attributes_expiry = inode->name_expiry = {};  // The leases may have been revoked meanwhile.
+    // Each walk looks up a directory below a private one, and would otherwise follow that with a GETATTR.
+    if (inode.ok() && S_ISDIR(inode->attributes.mode())) {
+      const std::optional<InodeInfo> leased = client_.FindCachedEntry(request.GetCaller(), parent, key.second);
+      if (leased && leased->attributes.fid() == inode->attributes.fid())
+        inode = InodeInfo{.attributes = leased->attributes, .attributes_expiry = leased->attributes_expiry};
+    }
   }
   if (inode.ok() && S_ISREG(inode->attributes.mode())) {
     const Fid fid = inode->attributes.fid();

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "fuse/handlers/capability_guard.h"
 #include "fuse/handlers/inode_replier.h"
 #include "fuse/handlers/path_prefetcher.h"
 #include "fuse/kernel/lookup_guard.h"
@@ -14,7 +13,7 @@ class LookupHandler {
  public:
   LookupHandler(Client& client, NodeTable& nodes, KernelCache& kernel_cache, DirectoryFollower& follower,
                 const PermissionRefresher& refresher, const InodeCollector& collector, LookupGuard& guard,
-                CapabilityGuard& capabilities, PathPrefetcher& prefetcher, InodeReplier& replier)
+                PathPrefetcher& prefetcher, InodeReplier& replier)
       : client_(client),
         nodes_(nodes),
         kernel_cache_(kernel_cache),
@@ -22,7 +21,6 @@ class LookupHandler {
         refresher_(refresher),
         collector_(collector),
         guard_(guard),
-        capabilities_(capabilities),
         prefetcher_(prefetcher),
         replier_(replier) {}
 
@@ -57,7 +55,6 @@ class LookupHandler {
   const PermissionRefresher& refresher_;
   const InodeCollector& collector_;
   LookupGuard& guard_;
-  CapabilityGuard& capabilities_;
   PathPrefetcher& prefetcher_;
   InodeReplier& replier_;
   Submounts submounts_;

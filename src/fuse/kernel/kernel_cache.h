@@ -37,7 +37,7 @@ class KernelCache final : public CacheObserver {
 
     void AddName(const EntryKey& key);
     // For a change to the permissions of `fid`. The shard keeps the mount's lease on them, so the dentries in that
-    // directory stay valid, except with root squash and `may_deny_search`.
+    // directory stay valid, except with `may_deny_search`.
     void AddPermissions(Fid fid, bool may_deny_search);
 
     bool HasCachedEntries() const { return !cached_keys_.empty(); }
@@ -67,10 +67,9 @@ class KernelCache final : public CacheObserver {
     const std::list<Callback>::iterator position_;
   };
 
-  // The kernel checks the search permission before it uses a dentry. With `root_squash` that check is too weak, so the
-  // dentries in a directory end with any change of its permissions.
-  KernelCache(KernelNotifier& notifier, const NodeTable& nodes, bool cache_file_names, bool root_squash)
-      : notifier_(notifier), nodes_(nodes), cache_file_names_(cache_file_names), root_squash_(root_squash) {}
+  // Only names in a directory that every user may search are cached, so they end with any change of its permissions.
+  KernelCache(KernelNotifier& notifier, const NodeTable& nodes, bool cache_file_names)
+      : notifier_(notifier), nodes_(nodes), cache_file_names_(cache_file_names) {}
 
   DirectoryTimes& GetDirectoryTimes() { return directory_times_; }
   ReplyCache& GetReplyCache() { return reply_cache_; }
@@ -267,7 +266,6 @@ class KernelCache final : public CacheObserver {
   KernelNotifier& notifier_;
   const NodeTable& nodes_;
   const bool cache_file_names_;
-  const bool root_squash_;
   bool is_granting_ = true;
   DirectoryTimes directory_times_{notifier_};
   ReplyCache reply_cache_;
@@ -287,7 +285,7 @@ class KernelCache final : public CacheObserver {
   Function<TimePoint(Fid)> get_permissions_expiry_;
   absl::flat_hash_set<Fid> renewed_directories_;
   std::weak_ptr<Reply> last_reply_;
-  std::list<Reply*> awaited_replies_;  // Those whose threads FollowReply is inspecting.
+  std::list<std::shared_ptr<Reply>> awaited_replies_;  // Those whose threads FollowReply is inspecting.
   Submounts submounts_;
   TimePoint next_sweep_time_;
   std::optional<TimePoint> first_unchecked_time_;  // Replies with earlier grants are known to have been written.

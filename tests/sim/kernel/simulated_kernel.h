@@ -32,7 +32,6 @@ class SimulatedKernel final : public Kernel {
   std::string ReadThreadFile(pid_t thread, std::string_view name) override;
   int OpenThreadFile(pid_t /*thread*/, std::string_view /*name*/) override { return -1; }
   std::string ReadThreadString(pid_t thread, uintptr_t address) override;
-  uint32_t ReadCapabilities(pid_t /*thread*/) override { return 0; }
   std::vector<pid_t> ListThreads(pid_t process) override;
   std::vector<pid_t> ListProcesses() override { return {}; }
 

@@ -91,9 +91,10 @@ def list_excess_costs(mount, averages):
     for call, (walk_count, check_count, lookup_count) in CALLS.items():
         inspection_count = 0 if mount.keeps_permissions else check_count
         limits = {
-            "LOOKUP": lookup_count,
+            # The kernel caches no name in the top directory, and drops the ACL of the inode that it looks up again.
+            "LOOKUP": lookup_count + walk_count,
             "GETATTR": inspection_count + (call in (create_file, stat_file)),
-            "GETXATTR": inspection_count + (0 if mount.has_inner_root else walk_count),
+            "GETXATTR": inspection_count + (1 if mount.has_inner_root else 2) * walk_count,
             "Lookup": lookup_count,
             "GetInode": 0,
             # A thread that has yet to sleep is read again.

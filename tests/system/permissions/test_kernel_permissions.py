@@ -13,7 +13,7 @@ import pytest
 from support.caching_mount import start_caching_mount
 from support.cluster import Cluster
 from support.errors import get_errno
-from support.marks import expect_failure, requires_root
+from support.marks import requires_root
 from support.users import OTHER_USER, OWNER, ROOT
 
 pytestmark = [requires_root, pytest.mark.xdist_group("kernel_permissions")]
@@ -104,10 +104,22 @@ def test_capability_of_another_user_does_not_pass_a_private_directory(directory:
     assert run_with_capability(capability, "cat $0", path).stdout == "secret"
 
 
-@expect_failure("the kernel answers from its cache, and honors the capability", strict=False, raises=AssertionError)
 def test_capability_of_another_user_shows_no_attributes_below_a_private_directory(directory: Path) -> None:
     path = create_file_below_private_directory(directory)
-    assert run_with_capability("dac_read_search", "stat $0", path.parent).stdout == ""
+    for script in ["stat $0", "cd $0 && echo entered", "test -e $0 && echo exists"]:
+        assert run_with_capability("dac_read_search", script, path.parent).stdout == "", script
+
+
+@pytest.mark.parametrize("changer_index", [0, 1], ids=["own_mount", "other_mount"])
+def test_capability_passes_no_name_that_was_cached_before_a_chmod(directories: list[Path], changer_index: int) -> None:
+    path = create_file_below_private_directory(directories[0])
+    changed_path = directories[changer_index] / "private"
+    changed_path.chmod(0o755)
+    identity = f"--reuid={OTHER_USER.uid} --regid={OTHER_USER.gid} --clear-groups"
+    launcher = f"setpriv {identity} --inh-caps=+dac_read_search --ambient-caps=+dac_read_search"
+    command = f'ls -ld "$0" "$0" "$0" >/dev/null; chmod 700 "$1"; {launcher} stat "$0"'
+    result = subprocess.run(["sh", "-c", command, path.parent, changed_path], capture_output=True, check=False)
+    assert (result.stdout, b"Permission denied" in result.stderr) == (b"", True)
 
 
 def test_capability_of_another_user_does_not_open_a_cached_file_name(cluster: Cluster) -> None:
@@ -140,7 +152,6 @@ def test_capability_does_not_hinder_a_chroot_below_a_private_directory(directory
     assert ROOT.call(get_errno, read_in_chroot_with_capability, directory, "private/public/file") == errno.EACCES
 
 
-@expect_failure("the mount cannot tell where a path has begun", raises=AssertionError)
 def test_capability_does_not_hinder_a_working_directory_below_a_private_one(directory, monkeypatch):
     monkeypatch.chdir(create_file_below_private_directory(directory).parent)
     assert run_with_capability("dac_read_search", "cat $0", Path("file")).stdout == "secret"
