@@ -111,7 +111,8 @@ std::optional<SubmittedWrite> MatchSubmissions(const WriteRequest& request, cons
       has_plain_match |= buffer.HasBytes(request.offset - write.offset, prefix);
     }
   }
-  if (has_plain_match && !has_append) return SubmittedWrite();
+  if (has_plain_match && (request.has_append_mode || !has_append))
+    return SubmittedWrite{.has_matching_append = !append_lengths.empty()};
   if (may_be_plain || append_lengths.size() != 1) return std::nullopt;
   return SubmittedWrite{.is_append = true, .length = *append_lengths.begin()};
 }

@@ -37,7 +37,8 @@ struct WriteRequest {
 
 struct SubmittedWrite {
   bool is_append = false;
-  uint64_t length = 0;  // Of an append, whose first part the request is.
+  uint64_t length = 0;               // Of an append, whose first part the request is.
+  bool has_matching_append = false;  // Only with `has_append_mode`: the buffer of an append has the same data.
 };
 
 // The submission whose buffer has the data of `request`. Unset if there is none, or several that differ.

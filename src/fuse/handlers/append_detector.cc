@@ -3,8 +3,6 @@
 #include <fcntl.h>
 #include <sys/uio.h>
 
-#include "fuse/callers/submissions.h"
-
 namespace firn {
 namespace {
 
@@ -17,7 +15,10 @@ constexpr Duration kUntraceableRecallDelay = 500ms;
 std::optional<WriteKind> AppendDetector::ClassifyWrite(FileHandle file, const PageWrite& write) {
   const OpenFile& state = files_.at(file);
   const bool is_at_kernel_size = page_cache_.writes.MayBeKernelSize(state.fid, write.offset);
-  if (write.is_append) return is_at_kernel_size ? std::optional(WriteKind::kAppend) : std::nullopt;
+  if (write.is_append) {
+    const bool is_at_end = is_at_kernel_size && client_.IsSoleWriterAtEnd(file, write.offset);
+    return is_at_end ? std::optional(WriteKind::kAppend) : std::nullopt;
+  }
   if (state.uses_append_flag || write_calls_.ContinuesAppend(file, write)) return std::nullopt;
   // Such a write waits for its commit anyway, so its kind need not depend on the bounds of the kernel's size.
   if (!state.cache.has_untraceable_writer && client_.MayHaveOtherWriter(state.fid)) return std::nullopt;
@@ -37,22 +38,23 @@ Task<WriteKind> AppendDetector::InspectWrite(FileHandle file, PageWrite write, s
   const bool is_at_kernel_size = page_cache_.writes.MayBeKernelSize(fid, write.offset);
   const bool may_be_at_lost_size = page_cache_.writes.MayBeLostSize(fid, write.offset);
   const std::optional<uint64_t> flags = co_await GetWriteFlags(write.thread, write.has_direct_flag);
-  if (write.is_append) co_return IsAppend(flags.value_or(0), true) ? WriteKind::kAppend : WriteKind::kPositioned;
+  if (flags && write.is_append) co_return IsAppend(*flags, true) ? WriteKind::kAppend : WriteKind::kPositioned;
   if (!flags) {
     if (write_calls_.ContinuesAppend(file, write) && files_.at(file).append->call) co_return WriteKind::kAppend;
+    const WriteRequest request = {
+        .thread = write.thread,
+        .fid = fid,
+        .offset = write.offset,
+        .data = data,
+        .has_append_mode = write.is_append,
+        .may_be_split = WriteCallTracker::MayBeSplit(write.is_direct, write.offset, write.length)};
+    if (write.is_append) co_return co_await InspectAppend(file, request, is_at_kernel_size || may_be_at_lost_size);
     if (!is_at_kernel_size) {
-      if (!may_be_at_lost_size || !co_await page_cache_.writes.IsLostSize(fid, write.offset))
-        co_return WriteKind::kPositioned;
-      // The shard can protect only committed data.
-      std::ignore = co_await client_.FlushUnderLock(file, FlushMode::kClose, kRequestTimeout);
-      files_.at(file).append_check_time = {};
+      if (!may_be_at_lost_size) co_return WriteKind::kPositioned;
+      co_await page_cache_.writes.CheckForLostSize(fid);
+      co_await PrepareWriteBelowEnd(file);
     }
-    const std::optional<SubmittedWrite> submission = co_await FindSubmittedWrite(
-        {.thread = write.thread,
-         .fid = fid,
-         .offset = write.offset,
-         .data = data,
-         .may_be_split = WriteCallTracker::MayBeSplit(write.is_direct, write.offset, write.length)});
+    const std::optional<SubmittedWrite> submission = co_await FindSubmittedWrite(request);
     if (!submission) co_return WriteKind::kUnidentified;
     files_.at(file).submitted_length = submission->length;
     co_return submission->is_append ? WriteKind::kAppend : WriteKind::kPositioned;
@@ -63,6 +65,25 @@ Task<WriteKind> AppendDetector::InspectWrite(FileHandle file, PageWrite write, s
   if (write.offset != split_offset || GetNow() >= split_expiry) co_return WriteKind::kAppend;
   const std::optional<WriteCall> call = co_await ReadWriteCall(write.thread, write.has_direct_flag);
   co_return call && call->length == write.length ? WriteKind::kAppend : WriteKind::kContinuation;
+}
+
+// An append replaces no data, so only a submission with RWF_NOAPPEND makes this write kPositioned.
+Task<WriteKind> AppendDetector::InspectAppend(FileHandle file, WriteRequest request, bool may_be_at_kernel_size) {
+  const std::optional<SubmittedWrite> submission = co_await FindSubmittedWrite(request);
+  if (submission && !submission->is_append) {
+    if (!submission->has_matching_append || !may_be_at_kernel_size) co_return WriteKind::kPositioned;
+  } else if (submission || may_be_at_kernel_size ||
+             co_await page_cache_.probes.SampleSize(request.fid) == request.offset) {
+    co_return WriteKind::kAppend;
+  }
+  co_await PrepareWriteBelowEnd(file);
+  co_return WriteKind::kUnidentified;
+}
+
+// The shard can protect only committed data.
+Task<> AppendDetector::PrepareWriteBelowEnd(FileHandle file) {
+  std::ignore = co_await client_.FlushUnderLock(file, FlushMode::kClose, kRequestTimeout);
+  files_.at(file).append_check_time = {};
 }
 
 // The commit would fail too, but would discard later writes with it. The repeat of this write gets the right offset.

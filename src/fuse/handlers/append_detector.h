@@ -1,6 +1,7 @@
 #pragma once
 
 #include "fuse/callers/fault_suspender.h"
+#include "fuse/callers/submissions.h"
 #include "fuse/handlers/open_file.h"
 #include "fuse/handlers/write_call_tracker.h"
 
@@ -9,9 +10,9 @@ namespace firn {
 enum class WriteKind {
   kPositioned,
   kAppend,
-  // The others begin at the kernel's size. They are stored there, but replace no data.
+  // The others may begin at the kernel's size. They are stored at their offset, but replace no data.
   kUninspected,   // This mount is the sole writer, so both readings give the same result.
-  kUnidentified,  // The inspection has not shown whether it has RWF_APPEND.
+  kUnidentified,  // The inspection has not shown whether it is an append.
   kContinuation,  // It has RWF_APPEND, and may be the rest of a system call that began as kUninspected.
 };
 
@@ -41,6 +42,10 @@ class AppendDetector {
  private:
   static constexpr Duration kAppendCheckInterval = 1s;
 
+  // For a descriptor with O_APPEND, if the caller's registers do not show the write's flags.
+  Task<WriteKind> InspectAppend(FileHandle file, WriteRequest request, bool may_be_at_kernel_size);
+  // Makes CheckUnidentifiedWrite ask the shard, with this mount's buffered writes committed.
+  Task<> PrepareWriteBelowEnd(FileHandle file);
   void ScheduleAppendCheck(FileHandle file, bool has_failed);
   // The shard's attributes, if they show that the file does not end at `kernel_size`. Sets append_check_time.
   Task<Result<std::optional<pb::Attributes>>> FindOtherSize(FileHandle file, uint64_t kernel_size);

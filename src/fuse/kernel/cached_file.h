@@ -127,7 +127,7 @@ struct CachedFile {
   std::vector<ResizingReply> resizing_replies;
   // The kernel may apply the size of a reply from before an open after that; see RecordAppliedSize.
   bool may_have_older_size = false;
-  bool may_have_lost_size = false;  // A probe has found a write at such a size.
+  bool may_have_lost_size = false;  // It may have applied one, and no further one can follow.
   bool has_regained_size = false;   // An update has mended that, but the next write may have read the size before.
   UpdateState update_state = UpdateState::kIdle;
 

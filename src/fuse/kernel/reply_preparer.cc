@@ -49,6 +49,17 @@ Task<Result<bool>> ReplyPreparer::PrepareOpen(pb::Attributes& attributes, Cached
     co_await resizer_.WaitForResize(fid, attributes.size(), GetNow() + Resizer::kOptionalResizeTimeout);
     file = &files_.GetOpenFile(fid);
   }
+  if (handle.is_writable && file->writer_count == 1) {
+    // An append would begin at the size of an earlier reply, whose thread holds the inode's lock until it has applied
+    // it.
+    file->may_have_older_size = files_.MayApplyLowerSize(fid, std::max(attributes.size(), file->max_size));
+    if (file->may_have_older_size && co_await notifier_.ProbeInodeLock(fid, GetNow() + Resizer::kLockedUpdateTimeout)) {
+      files_.ConfirmAppliedSize(fid);
+      files_.GetOpenFile(fid).may_have_older_size = false;
+      files_.GetOpenFile(fid).may_have_lost_size = true;
+    }
+    file = &files_.GetOpenFile(fid);
+  }
   if (is_cached_writer && file->min_size < file->max_size) co_await updater_.WaitForResizingReplies(fid);
   if (kind != ReplyKind::kLookup) {
     FIRN_CO_RETURN_IF_ERROR(co_await PrepareReply(attributes, kind, thread));
@@ -65,7 +76,6 @@ Task<Result<bool>> ReplyPreparer::PrepareOpen(pb::Attributes& attributes, Cached
     file->former_sizes.clear();
     file->has_regained_size = false;
   }
-  file->may_have_older_size |= files_.MayApplyLowerSize(fid, file->max_size);
   if (file->cached_version == handle.open_version) co_return true;
   // The kernel would write each dirty page separately. The write has shown that an earlier open is complete. Without
   // has_pages, nothing has followed the pages that write-only descriptors have left.

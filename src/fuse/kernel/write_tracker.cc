@@ -23,13 +23,13 @@ bool WriteTracker::MayBeLostSize(Fid fid, uint64_t offset) const {
          (file.may_have_lost_size || file.may_have_older_size || file.has_regained_size);
 }
 
-Task<bool> WriteTracker::IsLostSize(Fid fid, uint64_t offset) {
+Task<> WriteTracker::CheckForLostSize(Fid fid) {
   const uint64_t size = (co_await probes_.SampleSize(fid)).value_or(0);
   CachedFile& file = files_.GetOpenFile(fid);
-  if (size >= std::max(file.min_size, file.written_end)) file.may_have_lost_size = file.may_have_older_size = false;
+  files_.ConfirmAppliedSize(fid);
+  file.may_have_older_size = false;
   // RaiseSize must then send the size again.
-  file.may_have_lost_size |= file.may_have_older_size && size == offset;
-  co_return size == offset;
+  file.may_have_lost_size = size < std::max(file.min_size, file.written_end);
 }
 
 // The kernel raises its size at the end of the call, unless an update does so earlier.
@@ -54,7 +54,8 @@ void WriteTracker::BeginWrite(Fid fid, const PageWrite& write) {
   for (uint64_t& size : file.former_sizes) size += write.length;
   file.has_direct_writer |= write.has_direct_flag;
   file.has_cached_append |= write.is_append && !write.is_direct;
-  file.has_failed_write = file.has_regained_size = false;
+  file.has_failed_write = false;
+  file.has_regained_size &= file.IsUpdating();
   file.has_running_write = true;
   file.has_write_gap = write.offset > file.max_size;
   file.has_partial_write = !write.is_direct && (write.offset % GetPageSize() != 0 || write.length % GetPageSize() != 0);
@@ -115,6 +116,7 @@ Task<> WriteTracker::DropRefilledPages(Fid fid, PageWrite write, TimePoint call_
 void WriteTracker::RecordFailedWrite(Fid fid) {
   CachedFile& file = files_.GetOpenFile(fid);
   file.has_failed_write = true;
+  file.has_regained_size &= file.IsUpdating();
   file.has_running_write = file.has_partial_write = false;
   file.former_sizes.clear();
   file.written_end = 0;

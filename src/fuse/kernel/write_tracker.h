@@ -17,8 +17,9 @@ class WriteTracker {
   bool MayBeKernelSize(Fid fid, uint64_t offset) const;
   // The same for a size below that of the file, which the kernel gets if it applies a reply late.
   bool MayBeLostSize(Fid fid, uint64_t offset) const;
-  // Asks the kernel, for a write at `offset` that holds the inode's lock.
-  Task<bool> IsLostSize(Fid fid, uint64_t offset);
+  // Asks the kernel, during a write that holds the inode's lock. The result applies only to later writes, because a
+  // stat may have corrected the size since this one has read it.
+  Task<> CheckForLostSize(Fid fid);
   // For a write request whose predecessor has ended at `offset`. Returns true only if it starts a new system call.
   Task<bool> IsNewWriteCall(Fid fid, uint64_t offset);
   // These enclose a write other than a writeback.
