@@ -107,6 +107,7 @@ the code of its date, and the [manual](../docs/README.md) describes the present.
 - [Caller inspection](caller-inspection.md): what the mount reads in `/proc`, and how it avoids that on ordinary calls.
 - [Untraceable callers](untraceable-callers.md): callers outside the PID namespace are refused, and untraceable ones get a slow path.
 - [File I/O in the client](client-file-io.md): the write buffer is a log, not a block cache.
+- [Outdated dirty pages](outdated-dirty-pages.md): a writeback asks the leader for the changes since its page was filled.
 - [Unknown append flags](append-flag.md): a second writer's open recalls the first, so no append replaces data.
 - [Uncommitted buffers](recall-timeouts.md): a call that goes on without a buffer leaves a record, which the writer's `close` reports.
 - [Thousands of writers](thousands-of-writers.md): commits skip other writers' handles, and share revocations and queries.

@@ -63,7 +63,8 @@ Task<> RestoreRequester::SendBackgroundRequest(pb::HsmFile file, pb::Credentials
   requested_fids_.erase(fid);
 }
 
-Task<Result<std::string>> FileReader::Read(uint64_t offset, uint64_t length, RestoreMode restore_mode) {
+Task<Result<std::string>> FileReader::Read(uint64_t offset, uint64_t length, RestoreMode restore_mode,
+                                           uint64_t* data_version) {
   std::string data;
   if (offset >= kMaxFileSize) co_return data;
   length = std::min(length, kMaxFileSize - offset);
@@ -74,6 +75,7 @@ Task<Result<std::string>> FileReader::Read(uint64_t offset, uint64_t length, Res
   while (data.size() < length && offset + data.size() < progress.file_size) {
     Result<std::string> part = co_await ReadWindow(offset + data.size(), offset + length, restore_mode, progress);
     FIRN_CO_RETURN_IF_ERROR(part);
+    if (data_version != nullptr && data.empty()) *data_version = progress.data_version;
     if (part->empty()) break;
     data = data.empty() ? std::move(*part) : std::move(data) + *part;
   }
@@ -91,6 +93,7 @@ Task<Result<std::string>> FileReader::ReadWindow(uint64_t offset, uint64_t end, 
       continue;
     }
     progress.file_size = window.size;
+    progress.data_version = window.data_version;
     const uint64_t window_end = std::min({end, window.layout.end(), window.size});
     if (window_end <= offset) co_return std::string();
 

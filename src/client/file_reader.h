@@ -39,7 +39,7 @@ class FileReader {
              const pb::Credentials& credentials)
       : context_(context), restores_(restores), fid_(fid), writer_(writer), credentials_(credentials) {}
 
-  Task<Result<std::string>> Read(uint64_t offset, uint64_t length, RestoreMode restore_mode);
+  Task<Result<std::string>> Read(uint64_t offset, uint64_t length, RestoreMode restore_mode, uint64_t* data_version);
   Task<Status> WaitUntilResident();
 
  private:
@@ -49,6 +49,7 @@ class FileReader {
     std::optional<TimePoint> restore_deadline;  // Set once the call has met released data.
     Status restore_error;
     uint64_t file_size = kMaxFileSize;         // In the latest layout.
+    uint64_t data_version = 0;                 // The same.
     bool has_uncommitted_tail = false;         // Writes from before the call may extend the file.
     std::optional<TimePoint> damage_deadline;  // Set once a chunk was missing or corrupted.
   };

@@ -68,9 +68,10 @@ OpenHandle::OpenHandle(FileContext& context, RestoreRequester& restores, std::sh
   file_->session.GetHandles().ConfirmUse(file_->fid, use);
 }
 
-Task<Result<std::string>> OpenHandle::Read(uint64_t offset, uint64_t length, RestoreMode restore_mode) {
+Task<Result<std::string>> OpenHandle::Read(uint64_t offset, uint64_t length, RestoreMode restore_mode,
+                                           uint64_t* data_version) {
   const std::shared_ptr<void> token = restore_mode == RestoreMode::kWait ? nullptr : read_token_;
-  Result<std::string> data = co_await reader_.Read(offset, length, restore_mode);
+  Result<std::string> data = co_await reader_.Read(offset, length, restore_mode, data_version);
   last_read_time_ = GetNow();
   if (data.ok() && records_access_) file_->access_times.RecordRead();
   FIRN_CO_RETURN_IF_ERROR(file_->locks.CheckLocksAreHeld());

@@ -17,7 +17,7 @@ class OpenHandle {
 
   const std::shared_ptr<ClientFile>& GetFile() const { return file_; }
 
-  Task<Result<std::string>> Read(uint64_t offset, uint64_t length, RestoreMode restore_mode);
+  Task<Result<std::string>> Read(uint64_t offset, uint64_t length, RestoreMode restore_mode, uint64_t* data_version);
   void RecordCachedRead();
   Task<Status> WaitUntilResident() { return reader_.WaitUntilResident(); }
   Task<Result<std::optional<uint64_t>>> FindRange(uint64_t offset, RangeKind kind);

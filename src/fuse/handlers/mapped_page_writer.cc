@@ -5,16 +5,11 @@
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
-#include "common/transient_errors.h"
-
 namespace firn {
 namespace {
 
 // A file has the snapshots of up to three generations.
 constexpr uint64_t kMaxGenerationSize = 16 * kMiB;
-// Each range becomes an extent, so a writeback with more is merged with the file's content if possible.
-constexpr size_t kMaxSeparateRangeCount = 64;
-constexpr int kMaxMergeAttemptCount = 4;
 
 constexpr Duration kWriteBackTimeout = kRequestTimeout / 2;
 // A failed write keeps its last page locked until the reply, unless that page is valid.
@@ -23,6 +18,20 @@ constexpr Duration kLockedPageTimeout = 100ms;
 uint64_t GetPageOffset(uint64_t offset) { return offset - offset % GetPageSize(); }
 
 }  // namespace
+
+MappedPageWriter::WriteScope::WriteScope(MappedPageWriter& writer, Fid fid, ByteInterval range, bool bypasses_pages)
+    : file_(writer.MayUndoChange(fid) ? writer.GetOrCreateFile(fid) : nullptr), bypasses_pages_(bypasses_pages) {
+  if (file_) position_ = file_->running_writes.BeginWrite(range);
+}
+
+MappedPageWriter::WriteScope::~WriteScope() {
+  if (!file_) return;
+  for (auto entry = file_->snapshots.lower_bound(GetPageOffset(position_->begin));
+       bypasses_pages_ && entry != file_->snapshots.end() && entry->first < position_->end; ++entry) {
+    entry->second.is_bypassed = true;
+  }
+  file_->running_writes.EndWrite(position_);
+}
 
 MappedPageWriter::MappedPageWriter(Client& client, PageCache& page_cache) : client_(client), page_cache_(page_cache) {
   client.SetDataChangeCallback([this](Fid fid) { HandleDataChange(fid); });
@@ -66,6 +75,7 @@ Task<bool> MappedPageWriter::PrepareRecall(Fid fid, TimePoint deadline) {
 void MappedPageWriter::HandleDataChange(Fid fid) {
   page_cache_.files.MarkPagesStale(fid);
   const std::shared_ptr<File> state = FindFile(fid);
+  if (state) state->changed_version = client_.GetKnownDataVersion(fid);
   if (state && state->has_writable_open && !state->has_all_snapshots)
     invalidations_.Spawn(DropPagesWithoutSnapshot(fid, state));
 }
@@ -154,6 +164,8 @@ Task<> MappedPageWriter::RecordLock(Fid fid, FileHandle file, pb::FileLock lock,
   if (!client_.MayHoldLocks(file)) co_return;
   const bool is_partial = lock.begin() != 0 || lock.end() != kLockEndOfFile;
   if (is_mapped || !is_partial || lock.type() != pb::LOCK_EXCLUSIVE) co_return;
+  // Snapshots follow holes and direct writes only in a file that may be mapped.
+  if (!MayUndoChange(fid)) co_return;
   std::ignore = co_await StartSnapshots(fid, kNoDeadline);
 }
 
@@ -161,7 +173,8 @@ void MappedPageWriter::RecordClose(Fid fid) {
   if (!page_cache_.files.IsOpen(fid)) files_.erase(fid);
 }
 
-void MappedPageWriter::RecordFill(Fid fid, uint64_t offset, std::string_view data, uint64_t length) {
+void MappedPageWriter::RecordFill(Fid fid, uint64_t offset, std::string_view data, uint64_t length,
+                                  uint64_t data_version) {
   const std::shared_ptr<File> state = FindFile(fid);
   if (!state || !state->takes_snapshots) return;
   const uint64_t page_size = GetPageSize();
@@ -170,6 +183,8 @@ void MappedPageWriter::RecordFill(Fid fid, uint64_t offset, std::string_view dat
     snapshot.content = data.substr(std::min<uint64_t>(begin, data.size()), page_size);
     snapshot.content.resize(page_size);
     snapshot.generation = state->generation;
+    snapshot.data_version = data_version;
+    snapshot.is_bypassed = false;
     state->generation_size += page_size;
   }
   if (state->generation_size <= kMaxGenerationSize || state->is_evicting) return;
@@ -210,16 +225,12 @@ void MappedPageWriter::RecordCachedWrite(Fid fid, uint64_t offset, std::string_v
   // The kernel caches a page that a write covers without a fill.
   const uint64_t begin = GetPageOffset(offset + GetPageSize() - 1);
   const uint64_t end = GetPageOffset(offset + data.size());
-  if (begin < end) RecordFill(fid, begin, data.substr(begin - offset), end - begin);
+  if (begin < end) RecordFill(fid, begin, data.substr(begin - offset), end - begin, client_.GetKnownDataVersion(fid));
 }
 
 std::vector<MappedPageWriter::Range> MappedPageWriter::FindChanges(const File& file, uint64_t offset,
                                                                    std::string_view data) {
   std::vector<Range> changes;
-  const auto add_change = [&](uint64_t begin, uint64_t end) {
-    if (changes.empty() || changes.back().end != begin) changes.push_back({.begin = begin});
-    changes.back().end = end;
-  };
   const auto is_invalid = [&](uint64_t position) {
     return std::ranges::any_of(file.invalid_ranges,
                                [&](const Range& range) { return range.begin <= position && position < range.end; });
@@ -229,12 +240,12 @@ std::vector<MappedPageWriter::Range> MappedPageWriter::FindChanges(const File& f
     const auto snapshot = file.snapshots.find(offset + begin);
     const bool has_snapshot = snapshot != file.snapshots.end();
     if (!has_snapshot && file.invalid_ranges.empty()) {
-      add_change(begin, begin + page.size());
+      AppendInterval({begin, begin + page.size()}, changes);
       continue;
     }
     for (size_t index = 0; index < page.size(); ++index) {
       if ((!has_snapshot || snapshot->second.content[index] != page[index]) && !is_invalid(offset + begin + index))
-        add_change(begin + index, begin + index + 1);
+        AppendInterval({begin + index, begin + index + 1}, changes);
     }
   }
   return changes;
@@ -247,10 +258,10 @@ Task<Status> MappedPageWriter::WritePages(Fid fid, FileHandle file, uint64_t off
   page_cache_.writebacks.RecordWriteBack(fid, offset, data.size(), /*is_alone=*/state->running_write_count == 0);
   const PageFill pages = {.offset = offset, .length = data.size()};
   page_cache_.writebacks.BeginWriteBack(fid, pages);
-  std::string copy(data);
+  Writeback writeback = {.fid = fid, .file = file, .offset = offset, .data = std::string(data)};
   while (state->hold_count > 0) co_await state->hold_ended.Wait();
   ++state->running_write_count;
-  const Status status = co_await CommitPages(fid, *state, file, offset, std::move(copy), read_deadline);
+  const Status status = co_await CommitPages(*state, std::move(writeback), read_deadline);
   page_cache_.writebacks.EndWriteBack(fid, pages);
   --state->running_write_count;
   state->write_finished.NotifyAll();
@@ -261,88 +272,6 @@ Task<Status> MappedPageWriter::WritePages(Fid fid, FileHandle file, uint64_t off
                  status.ToString());
   }
   co_return status;
-}
-
-bool MappedPageWriter::LacksSnapshot(const File& file, uint64_t offset, uint64_t length) {
-  if (file.has_all_snapshots) return false;
-  for (uint64_t begin = 0; begin < length; begin += GetPageSize()) {
-    if (!file.snapshots.contains(offset + begin)) return true;
-  }
-  return false;
-}
-
-// A mapping outlives its descriptor, so no FLUSH need follow. Writebacks that arrive during a commit share the next.
-Task<Status> MappedPageWriter::CommitPages(Fid fid, File& state, FileHandle file, uint64_t offset, std::string data,
-                                           TimePoint read_deadline) {
-  std::vector<Range> changes = FindChanges(state, offset, data);
-  const WriteOptions options = {.is_writeback = true, .has_unchanged_bytes = LacksSnapshot(state, offset, data.size())};
-  if (client_.MayHaveOtherWriter(fid)) {
-    // Another mount's truncation has removed the pages beyond the size.
-    Caller caller;
-    caller.timeout = std::clamp(read_deadline - GetNow(), Duration::zero(), kRequestTimeout);
-    const Result<InodeInfo> inode = co_await client_.GetAttributes(caller, fid);
-    if (inode.ok()) data.resize(std::clamp(inode->attributes.size(), offset, offset + data.size()) - offset);
-    std::erase_if(changes, [&](const Range& range) { return range.begin >= data.size(); });
-    if (!changes.empty()) changes.back().end = std::min<uint64_t>(changes.back().end, data.size());
-  }
-  const uint64_t error_count = client_.GetErrorCount(file);
-  FIRN_CO_RETURN_IF_ERROR(co_await WriteChanges(fid, state, file, offset, data, changes, options, read_deadline));
-  if (state.is_committing) co_await state.committed.Wait();
-  state.is_committing = true;
-  const Status status = co_await client_.FlushWritebacks(file, error_count);
-  if (std::exchange(state.is_committing, false)) state.committed.NotifyAll();
-  FIRN_CO_RETURN_IF_ERROR(status);
-  for (const auto [begin, end] : changes)
-    UpdateSnapshots(state, offset + begin, std::string_view(data).substr(begin, end - begin));
-  co_return Status();
-}
-
-Task<Status> MappedPageWriter::WriteChanges(Fid fid, File& state, FileHandle file, uint64_t offset,
-                                            std::string_view data, std::span<const Range> changes, WriteOptions options,
-                                            TimePoint read_deadline) {
-  // After a timeout the ranges are still buffered, because the kernel does not repeat a writeback.
-  Status timeout;
-  if (changes.size() > kMaxSeparateRangeCount && !options.has_unchanged_bytes && GetNow() < read_deadline) {
-    Status status = co_await RunMerges(fid, state, file, offset, data, changes);
-    if (IsTransient(status.code())) {
-      timeout = std::move(status);
-    } else if (status.code() != pb::STALE) {
-      co_return status;
-    }
-  }
-  for (const auto [begin, end] : changes)
-    FIRN_CO_RETURN_IF_ERROR(co_await client_.Write(file, offset + begin, data.substr(begin, end - begin), options));
-  co_return timeout;
-}
-
-Task<Status> MappedPageWriter::RunMerges(Fid fid, File& state, FileHandle file, uint64_t offset, std::string_view data,
-                                         std::span<const Range> changes) {
-  // Concurrent merges would invalidate each other's version.
-  for (const TimePoint deadline = GetNow() + kFileIoTimeout; state.is_merging;) {
-    if (!co_await state.merged.Wait(deadline)) co_return Status(pb::TIMED_OUT, "earlier writebacks are not committed");
-  }
-  state.is_merging = true;
-  Status status = pb::STALE;
-  for (int attempt = 0; attempt < kMaxMergeAttemptCount && status.code() == pb::STALE; ++attempt)
-    status = co_await MergeChanges(fid, file, offset, data, changes);
-  state.is_merging = false;
-  state.merged.NotifyAll();
-  co_return status;
-}
-
-Task<Status> MappedPageWriter::MergeChanges(Fid fid, FileHandle file, uint64_t offset, std::string_view data,
-                                            std::span<const Range> changes) {
-  const uint64_t first = changes.front().begin;
-  const uint64_t length = changes.back().end - first;
-  const Result<InodeInfo> inode = co_await client_.GetAttributes(Caller(), fid);
-  if (!inode.ok()) co_return pb::TIMED_OUT;
-  Result<std::string> content = co_await client_.Read(file, offset + first, length, RestoreMode::kSkip);
-  if (IsTransient(content.code())) co_return content.status();
-  if (!content.ok() || content->size() != length) co_return pb::STALE;
-  for (const auto [begin, end] : changes) content->replace(begin - first, end - begin, data, begin, end - begin);
-  co_return co_await client_.Write(
-      file, offset + first, *content,
-      {.is_synchronous = true, .is_writeback = true, .read_data_version = inode->attributes.data_version()});
 }
 
 }  // namespace firn

@@ -12,6 +12,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "client/client.h"
+#include "fuse/handlers/running_writes.h"
 #include "fuse/kernel/page_cache.h"
 
 namespace firn {
@@ -22,9 +23,26 @@ namespace firn {
 // page: that of another mount, a direct write or a hole. Before such a change can happen, this class starts to keep a
 // snapshot of each page that the kernel gets, and then writes only the bytes that differ from it. See
 // journal/file-locks.md. If such a change has come first, because this mount was paused or cut off, the shard refuses a
-// page without a snapshot that overlaps it.
+// page without a snapshot that overlaps it. A page with a snapshot is compared with the changes since its fill; see
+// page_comparison.h.
 class MappedPageWriter {
+  struct File;
+
  public:
+  // Encloses a write or a hole of this mount.
+  class WriteScope {
+   public:
+    WriteScope(MappedPageWriter& writer, Fid fid, ByteInterval range, bool bypasses_pages);
+    WriteScope(const WriteScope&) = delete;
+    WriteScope& operator=(const WriteScope&) = delete;
+    ~WriteScope();
+
+   private:
+    const std::shared_ptr<File> file_;  // Null if the file cannot be mapped for writing.
+    RunningWrites::Position position_;
+    const bool bypasses_pages_;
+  };
+
   MappedPageWriter(Client& client, PageCache& page_cache);
   ~MappedPageWriter();
 
@@ -54,7 +72,7 @@ class MappedPageWriter {
   void RecordClose(Fid fid);
 
   // These follow the content of the kernel's pages. `offset` of a fill is the start of a page.
-  void RecordFill(Fid fid, uint64_t offset, std::string_view data, uint64_t length);
+  void RecordFill(Fid fid, uint64_t offset, std::string_view data, uint64_t length, uint64_t data_version);
   void RecordCachedWrite(Fid fid, uint64_t offset, std::string_view data);
 
   // Serves a writeback, and commits it. `data` is not used after the task's first suspension. After
@@ -65,15 +83,17 @@ class MappedPageWriter {
   void Transfer(StateArchive& archive);
 
  private:
-  struct Range {
-    uint64_t begin = 0;
-    uint64_t end = 0;
-  };
+  using Range = ByteInterval;
   struct Snapshot {
     std::string content;
     uint64_t generation = 0;
+    uint64_t data_version = 0;  // These two as in DirtyPage.
+    bool is_bypassed = false;
 
-    void Transfer(auto& archive) { archive(content, generation); }
+    void Transfer(auto& archive) {
+      archive(content, generation);
+      if (archive.GetVersion() >= 2) archive(data_version, is_bypassed);
+    }
   };
   struct File {
     bool takes_snapshots = false;
@@ -83,6 +103,8 @@ class MappedPageWriter {
     bool has_uncached_change = false;
     bool has_writable_open = false;
     absl::btree_map<uint64_t, Snapshot> snapshots;  // By offset.
+    uint64_t changed_version = 0;                   // No other mount's change after this data version is known.
+    RunningWrites running_writes;
     uint64_t generation = 0;
     uint64_t generation_size = 0;  // The bytes of the snapshots taken in this generation.
     bool is_evicting = false;
@@ -99,7 +121,17 @@ class MappedPageWriter {
     void Transfer(auto& archive) {
       archive(takes_snapshots, has_all_snapshots, has_uncached_change, has_writable_open, snapshots, generation,
               generation_size);
+      if (archive.GetVersion() >= 2) archive(changed_version);
     }
+  };
+  // A request with dirty pages.
+  struct Writeback {
+    Fid fid = 0;
+    FileHandle file = 0;
+    uint64_t offset = 0;
+    std::string data;
+    std::vector<Range> changes;  // The indexes of the bytes of `data` that the file is to get.
+    bool may_lose_store = false;
   };
 
   std::shared_ptr<File> FindFile(Fid fid) const;
@@ -119,17 +151,19 @@ class MappedPageWriter {
   // Returns the ranges of `data` that differ from the snapshots and are not invalid.
   static std::vector<Range> FindChanges(const File& file, uint64_t offset, std::string_view data);
   static bool LacksSnapshot(const File& file, uint64_t offset, uint64_t length);
-  Task<Status> CommitPages(Fid fid, File& state, FileHandle file, uint64_t offset, std::string data,
-                           TimePoint read_deadline);
-  Task<Status> WriteChanges(Fid fid, File& state, FileHandle file, uint64_t offset, std::string_view data,
-                            std::span<const Range> changes, WriteOptions options, TimePoint read_deadline);
+  // The lowest data version of the snapshots of `writeback`. Unset if it has none.
+  static std::optional<uint64_t> FindOldestVersion(const File& file, const Writeback& writeback);
+  Task<Status> CommitPages(File& state, Writeback writeback, TimePoint read_deadline);
+  // Removes from `writeback` what other mounts have truncated or replaced since its pages were filled.
+  Task<Status> RemoveOutdatedBytes(File& state, Writeback& writeback, TimePoint deadline);
+  Task<Status> CompareWithChanges(File& state, Writeback& writeback, uint64_t data_version,
+                                  const RunningWrites::Observer& own_writes, TimePoint deadline);
+  Task<Status> WriteChanges(File& state, const Writeback& writeback, WriteOptions options, TimePoint read_deadline);
   // Repeats MergeChanges after STALE, for one writeback of the file at a time.
-  Task<Status> RunMerges(Fid fid, File& state, FileHandle file, uint64_t offset, std::string_view data,
-                         std::span<const Range> changes);
-  // Commits `changes` as one range, with the file's bytes between them. Fails with STALE if those cannot be read, or
+  Task<Status> RunMerges(File& state, const Writeback& writeback);
+  // Commits the changes as one range, with the file's bytes between them. Fails with STALE if those cannot be read, or
   // may have changed since the read.
-  Task<Status> MergeChanges(Fid fid, FileHandle file, uint64_t offset, std::string_view data,
-                            std::span<const Range> changes);
+  Task<Status> MergeChanges(File& state, const Writeback& writeback);
 
   Client& client_;
   PageCache& page_cache_;

@@ -9,6 +9,7 @@
 #include "common/retry_delays.h"
 #include "common/transient_errors.h"
 #include "fuse/handlers/mapped_read_buffer.h"
+#include "fuse/handlers/set_from_task.h"
 
 namespace firn {
 namespace {
@@ -22,11 +23,6 @@ constexpr Duration kMinFillTimeout = 1s;
 constexpr Duration kMaxReadDuration = 25s;
 // The caller of a faster fill is not inspected.
 constexpr Duration kInspectionDelay = 100ms;
-
-template <typename T>
-Task<> StoreResult(Task<T> task, Future<T> result) {
-  result.Set(co_await task);
-}
 
 Task<> TimeOutAfter(Duration delay, Task<> wait, Future<Result<std::string>> result) {
   co_await Sleep(delay);
@@ -59,7 +55,8 @@ Task<> ReadHandlers::FillPages(Request& request, FileHandle file, uint64_t offse
   bool may_restart = config_.restore_on_fault;
   while (true) {
     const uint64_t size_bound = page_cache_.files.GetSizeBound(fid);
-    Result<std::string> data = co_await ReadPages(request, file, offset, length);
+    uint64_t data_version = 0;
+    Result<std::string> data = co_await ReadPages(request, file, offset, length, data_version);
     if (data.code() == pb::NOT_RESIDENT) {
       if (!is_read_ahead && !(config_.restore_on_fault && co_await faults_.Suspend(thread, file))) {
         spdlog::warn("FID {:#x} is released, and a read into the page cache cannot wait for its restore", fid);
@@ -71,7 +68,7 @@ Task<> ReadHandlers::FillPages(Request& request, FileHandle file, uint64_t offse
     const FillAction action = co_await page_cache_.replies.PrepareFillReply(
         fid, fill, offset + data->size(), thread, size_bound, GetNow() + kRepeatableFillTimeout);
     if (action == FillAction::kReply) {
-      mapped_pages_.RecordFill(fid, offset, *data, length);
+      mapped_pages_.RecordFill(fid, offset, *data, length, data_version);
       co_return SendReadReply(request.TakeHandle(), std::move(*data));
     }
     if (action == FillAction::kTimeOut)
@@ -87,7 +84,7 @@ Task<> ReadHandlers::FillPages(Request& request, FileHandle file, uint64_t offse
 }
 
 Task<Result<std::string>> ReadHandlers::ReadPages(const Request& request, FileHandle file, uint64_t offset,
-                                                  size_t length) {
+                                                  size_t length, uint64_t& data_version) {
   const Fid fid = files_.at(file).fid;
   TimePoint deadline = failed_fills_.BeginFill(fid, offset, length);
   if (const CallRecord& call = request.GetCall(); call.size_request.request_count + 1 == call.GetRequestCount()) {
@@ -100,7 +97,7 @@ Task<Result<std::string>> ReadHandlers::ReadPages(const Request& request, FileHa
   if (page_wait > 0s) deadline = std::min(deadline, GetNow() + std::max(kFileIoTimeout - page_wait, kMinFillTimeout));
   const Future<Result<std::string>> result;
   TaskScope scope;
-  scope.Spawn(StoreResult(client_.Read(file, offset, length, RestoreMode::kFail), result));
+  scope.Spawn(SetFromTask(client_.Read(file, offset, length, RestoreMode::kFail, &data_version), result));
   if (!result.IsReady()) {
     const Duration min_timeout = std::min(kMinFillTimeout, request.GetInodeLocks().GetDrainDeadline(fid) - GetNow());
     scope.Spawn(TimeOutAfter(min_timeout, request.GetInodeLocks().WaitUntilOverdue(fid), result));
@@ -158,7 +155,7 @@ Task<Result<std::string>> ReadHandlers::ReadAfterRestore(pid_t thread, FileHandl
                                                          bool holds_position) {
   const Future<Result<std::string>> result;
   TaskScope scope;
-  scope.Spawn(StoreResult(client_.Read(file, offset, length, RestoreMode::kWait), result));
+  scope.Spawn(SetFromTask(client_.Read(file, offset, length, RestoreMode::kWait), result));
   if (holds_position) scope.Spawn(SuspendForWaiter(thread, file, result));
   co_return co_await result.Take();
 }

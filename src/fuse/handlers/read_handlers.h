@@ -34,7 +34,8 @@ class ReadHandlers {
  private:
   Task<> FillPages(Request& request, FileHandle file, uint64_t offset, size_t length);
   // As Client::Read, but it also times out for the sake of the calls that wait for the pages.
-  Task<Result<std::string>> ReadPages(const Request& request, FileHandle file, uint64_t offset, size_t length);
+  Task<Result<std::string>> ReadPages(const Request& request, FileHandle file, uint64_t offset, size_t length,
+                                      uint64_t& data_version);
   Task<> ReadDirectly(Request& request, FileHandle file, uint64_t offset, size_t length);
   // Waits for the restore of the range. Fails with NOT_RESIDENT if another call needs the position that `thread` has
   // locked, and the thread has been suspended instead.

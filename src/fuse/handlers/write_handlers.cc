@@ -105,6 +105,8 @@ Task<Status> WriteHandlers::WriteData(const Request& request, const fuse_file_in
   if (checks_position || (may_be_undone && page_cache_.files.HasPages(fid))) copy_data();
   if (checks_position) FIRN_CO_RETURN_IF_ERROR(co_await CheckDirectTransfer(request));
   if (may_be_undone) FIRN_CO_RETURN_IF_ERROR(co_await mapped_pages_.PrepareUncachedChange(fid, offset, data.size()));
+  const MappedPageWriter::WriteScope scope(
+      mapped_pages_, fid, {offset, write.is_append ? kMaxFileSize : offset + data.size()}, is_uncached);
 
   if (!files_.at(info.fh).append && !client_.HasBufferSpace(info.fh)) {
     copy_data();

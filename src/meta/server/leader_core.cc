@@ -232,6 +232,11 @@ void LeaderCore::HandleApplied(uint64_t index, const pb::Command& command, Shard
   std::shared_ptr<PendingChange> change = sessions_.Revoke(outcome.effects.changed_leases, read, requester);
   if (const Fid fid = outcome.result.mutate().attributes().fid(); GetShard(fid) == GetShardId()) {
     RecordReader(fid, requester.session_id);
+    if (outcome.result.error() == pb::OK && command.mutate().has_other_writer() &&
+        (recent_changes_.HasChanges(fid) || !sessions_.AreHandlesKnown() ||
+         sessions_.GetHandles().HasOtherWriter(requester.session_id, fid))) {
+      recent_changes_.RecordChange(command.mutate(), requester.origin.client_id(), outcome.result.mutate());
+    }
   }
   std::shared_ptr<PendingChange> owner_reports;
   if (const Fid fid = FindChangedOwner(command, outcome);

@@ -6,6 +6,7 @@
 #include "io/task_scope.h"
 #include "meta/leader_context.h"
 #include "meta/lease/reader_table.h"
+#include "meta/lease/recent_change_table.h"
 #include "meta/lease/session_table.h"
 #include "meta/recovery/snapshot_table.h"
 #include "meta/server/late_proposals.h"
@@ -70,6 +71,7 @@ class LeaderCore final : public LeaderContext {
   ReadConfirmer& GetReadConfirmer() { return read_confirmer_; }
   StorageWitness& GetWitness() { return witness_; }
   LateProposals& GetLateProposals() { return late_proposals_; }
+  RecentChangeTable& GetRecentChanges() { return recent_changes_; }
   // Comparable with ShardState::entry_index.
   uint64_t GetAppliedIndex() const { return GetIndexOffset(GetState()) + resources_.replica.GetAppliedIndex(); }
 
@@ -131,6 +133,7 @@ class LeaderCore final : public LeaderContext {
   SnapshotTable snapshots_{GetState()};
   StorageWitness witness_{GetState()};
   LateProposals late_proposals_;
+  RecentChangeTable recent_changes_;
   std::map<uint64_t, Proposal> proposals_;    // By log index.
   std::map<uint64_t, Notifier> intent_ends_;  // By intent.
   absl::btree_multiset<Fid> awaited_fids_;
