@@ -59,11 +59,13 @@ the code of its date, and the [manual](../docs/README.md) describes the present.
 - [Back ends](archive-backends.md): a local spool holds volumes in front of a site's command or S3.
 - [Faults of back ends](archive-backend-faults.md): an error or a silence never counts as health or completeness.
 - [Errors of the medium](errors-are-not-absence.md): a copy counts as absent only on a disk with the node's marker.
+- [Full redundancy](archive-redundancy.md): a second copy is added before an only one moves.
 - [Repacking](repacking.md): the archive node moves copies through its repair path.
 - [Holes in the archive](sparse-archives.md): the mover packs a sparse file.
 - [Estimating a restore](restore-estimate.md): the estimate counts mounts, seeks and transfers for each volume.
 - [Mounts that refuse restores](refused-restores.md): their reads fail with `ENOMEDIUM`.
 - [Importing one object for each file](site-objects.md): a site's existing archive is read through its back end.
+- [Repeated imports](repeated-imports.md): a record of each line outlasts its path.
 - [Importing without checksums](unknown-checksums.md): a reserved value marks them, and the first restore is archived again.
 
 ## Policies and tools
