@@ -10,6 +10,7 @@ the code of its date, and the [manual](../docs/README.md) describes the present.
 - [Cross-shard transactions](transactions.md): one step language serves two-phase commit, and files first try a one-round commit.
 - [Directory placement](directory-placement.md): the top three levels and the directories of parallel jobs are spread over the shards.
 - [Split directories](split-directories.md): a directory gets hidden partitions once, and no name moves.
+- [Inheritance](inheritance.md): the entry that adds a name decides what the inode takes from its directory.
 - [Overload](overload.md): a busy shard queues requests and reports progress, instead of refusing them.
 - [From a FID to its paths](path-lookup.md): an inode records only its parent directories.
 - [Extended attributes, ACLs and holes](xattrs-and-holes.md): an inode without attributes does not grow, and an extent without data is a hole.
@@ -36,6 +37,7 @@ the code of its date, and the [manual](../docs/README.md) describes the present.
 - [The log's write path](disk.md): `pwrite` and `fdatasync` into a file that was prepared page by page.
 - [RocksDB](key_value_store.md): wrappers hide a full disk from it, and expose the read errors that its iterators discard.
 - [State checks](state-checks.md): replicas compare digests of key ranges, and the majority decides.
+- [Comparing outcomes](outcome-comparison.md): a follower applies each entry before the leader answers, and copies wait for a pass.
 - [Failover](failover.md): a session lease of 1 s bounds a new leader's wait.
 - [Slow metadata nodes](slow-nodes.md): each node compares itself with its peers, and hands over its shards.
 - [Membership](membership.md): each node follows a replicated cluster map, and epochs order the moves.

@@ -18,7 +18,7 @@ All are from reading, unless the row says otherwise.
 | The change log orders two shards' records by their clocks, and has no record of a cross-shard change that was planned before `register` enabled it. It has not run on a full metadata disk | `change-log.md` |
 | A takeover restarts a waiting read's `restore_timeout`, and an `hsm cancel` during the pause can miss that read. Observed: a pause of 2.1 s with a million directories, on a loaded machine | `takeover.md` |
 | `chmod` of one split directory to 160 different modes at once queues for up to 6.6 s (observed). Nothing checks the hashes of the archive digests against the records | `inventories.md` |
-| A diverged replica that leads for all of `purge_delay` still has a chunk destroyed. Removing millions of empty directories can fill the metadata disks' reserve | |
+| Removing millions of empty directories can fill the metadata disks' reserve | |
 | `firn upgrade finalize` does not see a mount that is cut off until its sessions expire. Open files count toward no pin limit. A metadata outage of over 10 s restarts running transfers | |
 | `RENAME_NOREPLACE` can give `EEXIST` for a target that another mount created after it had removed the source, if the caller gets no CPU for over 1 s between its two lookups | `lookup_guard.cc` |
 | Observed: `firn fsck` failed for a minute after the removal of a node whose imported volume had been retired (once; four later attempts did not reproduce it) | |
@@ -42,13 +42,12 @@ All are from reading, unless the row says otherwise.
 | A restore of a 0.2.0 backup deletes again what 0.2.0 undeleted after it. A restore adds a missing location without regard to failure domains, and nothing separates two copies that are in one. A drain onto too small nodes may wait without a message | `bugs/archive-copies-in-one-domain.md` |
 | In an outage, a truncation can exceed 30 s if its dirty pages exceed the write buffer. | `bugs/kernel-drops-dirty-pages.md` |
 | A checkpoint repeats if its shard logs over 32 times `raft_retained_bytes` meanwhile. A storage node does not start if it cannot list a directory | `recorded-waits.md` |
-| Beside an unreplayed segment, a reader with an outdated layout may time out. A crash while spare log segments are cleared may bring back a deleted replica | |
+| Beside an unreplayed segment, a reader with an outdated layout may time out. | |
 | A detached or covered mount leaks its path at exit, which LeakSanitizer may report | |
 | The test of caller inspection skips itself if calls are slow. The test of a killed mount also passes without the process that aborts its connection | `bugs/killed-mount-never-exits.md` |
 | A running restore's chunks are not repaired. A stub's new copy gets no name if the search of its directory takes over 2 s | |
 | Mappings and `sendfile` can show old bytes for a moment if their own mount is slow or busy with the file. A reader that gets no CPU between taking a page and reading the size can copy padding | `page-cache.md` |
 | `st_blocks` is too high while the count of one call's removed extents takes over 2 s, which needs millions of them | `order-of-waits.md` |
-| A rollback of one shard that undoes the `chmod` of a directory opens what was written below it on other shards. No record survives, so no fix is possible | `bugs/partial-rollback.md` |
 | An undelete that no archive node has recorded is undone by a restore, with a warning. A name hint is outdated if another mount renamed an open empty or released file in a directory on another shard | `recovery-acceptance.md` |
 | Three replicas that all lack records give no checkpoint and no backup, and no command repairs them | `key_value_store.md` |
 | A restore reserves only the released bytes but stores each chunk that has one, so really full data disks can refuse it. A reader can wait two claim timeouts too long behind a bulk sweep | `hsm-scheduling.md` |

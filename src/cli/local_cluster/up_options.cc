@@ -195,7 +195,7 @@ void UpOptions::AddTo(CLI::App& command) {
   AddQuantity(command, "--leader-balancing-delay", &ClusterConfig::leader_balancing_delay,
               "A shard that is healthy for this time returns to its preferred leader; 0 never moves a leader");
   AddQuantity(command, "--meta-scrub-interval", &ClusterConfig::meta_scrub_interval,
-              "The shortest pause between two comparisons of a shard's replicas; 0 never compares");
+              "The shortest pause between two comparisons of a shard's replicas; 0 turns regular ones off");
   AddQuantity(command, "--data-scrub-period", &ClusterConfig::data_scrub_period,
               "Time within which a data node verifies all its chunks");
   AddQuantity(command, "--archive-scrub-period", &ClusterConfig::archive_scrub_period,
