@@ -10,6 +10,7 @@
 #include <algorithm>
 
 #include <absl/container/flat_hash_set.h>
+#include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/strip.h>
@@ -28,6 +29,8 @@ constexpr uint32_t kFormatVersion = 1;
 constexpr size_t kManifestPrefixSize = kMagic.size() + sizeof(uint32_t) + sizeof(uint64_t);
 constexpr const char* kManifestPrefix = "backup-";
 constexpr const char* kPageDirectory = "pages";
+constexpr const char* kLockFile = "lock";
+constexpr size_t kPageNameLength = 32;
 
 Status DescribeDamage(const fs::path& path, std::string_view cause) {
   return {pb::CORRUPTED, fmt::format("{} is damaged: {}", path.native(), cause)};
@@ -38,34 +41,56 @@ Status CreatePrivateDirectory(const fs::path& path) {
   return mkdir(path.c_str(), 0700) == 0 || errno == EEXIST ? Status() : MakeErrnoStatus(errno, path.native());
 }
 
+// Also true for the temporary file of a page, which has a suffix.
+bool IsPageFile(const fs::path& path) {
+  const std::string name = path.stem();
+  return name.size() == kPageNameLength && std::ranges::all_of(name, absl::ascii_isxdigit) &&
+         path.parent_path().filename() == name.substr(0, 2);
+}
+
 }  // namespace
 
 Result<BackupDirectory> BackupDirectory::Open(const fs::path& path, Mode mode) {
   if (mode == Mode::kWrite) FIRN_RETURN_IF_ERROR(CreateLocalDirectory(path));
   Result<UniqueDescriptor> descriptor = OpenLocalFile(path, O_RDONLY | O_DIRECTORY);
   FIRN_RETURN_IF_ERROR(descriptor);
-  if (flock(descriptor->Get(), LOCK_NB | (mode == Mode::kWrite ? LOCK_EX : LOCK_SH)) != 0 && errno == EWOULDBLOCK) {
-    return Status(pb::UNAVAILABLE, fmt::format("another `firn backup` is using {}", path.native()));
-  }
   struct statfs file_system = {};
   if (fstatfs(descriptor->Get(), &file_system) != 0) return MakeErrnoStatus(errno, path.native());
   BackupDirectory directory;
   directory.ignores_syncfs_ = file_system.f_type == FUSE_SUPER_MAGIC;
   directory.path_ = path;
   directory.descriptor_ = *std::move(descriptor);
+  FIRN_RETURN_IF_ERROR(directory.Lock(mode));
+  FIRN_RETURN_IF_ERROR(directory.ListBackups());
+  return directory;
+}
+
+// FUSE and NFS keep the lock on a directory within one host. Version 0.4.0 takes only that one.
+Status BackupDirectory::Lock(Mode mode) {
+  Result<UniqueDescriptor> file = OpenLocalFile(path_ / kLockFile, mode == Mode::kWrite ? O_RDWR | O_CREAT : O_RDONLY);
+  if (mode == Mode::kWrite) FIRN_RETURN_IF_ERROR(file);
+  if (file.ok()) lock_file_ = *std::move(file);
+  for (const int descriptor : {descriptor_.Get(), lock_file_.Get()}) {
+    if (flock(descriptor, LOCK_NB | (mode == Mode::kWrite ? LOCK_EX : LOCK_SH)) != 0 && errno == EWOULDBLOCK)
+      return {pb::UNAVAILABLE, fmt::format("another `firn backup` is using {}", path_.native())};
+  }
+  return {};
+}
+
+Status BackupDirectory::ListBackups() {
+  numbers_.clear();
   std::error_code error;
-  for (fs::directory_iterator entry(path, error); !error && entry != fs::directory_iterator(); entry.increment(error)) {
+  for (fs::directory_iterator entry(path_, error); !error && entry != fs::directory_iterator();
+       entry.increment(error)) {
     const std::string name = entry->path().filename();
-    directory.is_empty_ = false;
+    is_empty_ = false;
     uint64_t number = 0;
     if (absl::SimpleAtoi(absl::StripPrefix(name, kManifestPrefix), &number) &&
-        directory.GetManifestPath(number).filename() == name) {
-      directory.numbers_.push_back(number);
-    }
+        GetManifestPath(number).filename() == name)
+      numbers_.push_back(number);
   }
-  if (error) return MakeErrnoStatus(error.value(), path.native());
-  std::ranges::sort(directory.numbers_);
-  return directory;
+  std::ranges::sort(numbers_);
+  return error ? MakeErrnoStatus(error.value(), path_.native()) : Status();
 }
 
 fs::path BackupDirectory::GetManifestPath(uint64_t number) const {
@@ -121,6 +146,14 @@ Result<uint64_t> BackupDirectory::AddManifest(const pb::BackupManifest& manifest
     FIRN_RETURN_IF_ERROR(SyncLocalDirectory(path_ / kPageDirectory));
     FIRN_RETURN_IF_ERROR(SyncLocalDirectory(path_));
   }
+  // A network file system can lose the lock, or have none.
+  for (const pb::ShardBackup& shard : manifest.shards()) {
+    for (const pb::BackupPage& page : shard.pages()) {
+      if (const fs::path path = GetPagePath(page.hash()); access(path.c_str(), F_OK) != 0)
+        return Status(pb::UNAVAILABLE, fmt::format("{} was removed during the backup", path.native()));
+    }
+  }
+  FIRN_RETURN_IF_ERROR(ListBackups());
   const std::string message = manifest.SerializeAsString();
   std::string content(kMagic);
   AppendBigEndian(content, kFormatVersion);
@@ -144,6 +177,7 @@ Status BackupDirectory::RemoveUnusedPages() {
   std::error_code error;
   if (!fs::exists(path_ / kPageDirectory, error)) return {};
   FIRN_RETURN_IF_ERROR(SyncLocalDirectory(path_));
+  FIRN_RETURN_IF_ERROR(ListBackups());
   absl::flat_hash_set<std::string> kept_names;
   for (const uint64_t number : numbers_) {
     const Result<pb::BackupManifest> manifest = ReadManifest(number);
@@ -154,7 +188,8 @@ Status BackupDirectory::RemoveUnusedPages() {
   }
   fs::recursive_directory_iterator entry(path_ / kPageDirectory, error);
   for (; !error && entry != fs::recursive_directory_iterator(); entry.increment(error)) {
-    if (entry.depth() == 1 && !kept_names.contains(entry->path().filename().native())) fs::remove(entry->path(), error);
+    if (entry.depth() == 1 && IsPageFile(entry->path()) && !kept_names.contains(entry->path().filename().native()))
+      fs::remove(entry->path(), error);
     if (error) break;
   }
   return error ? MakeErrnoStatus(error.value(), (path_ / kPageDirectory).native()) : Status();

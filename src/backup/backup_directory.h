@@ -28,7 +28,7 @@ class BackupDirectory {
 
   // The page is durable after the next AddManifest.
   Status WritePage(std::string_view hash, std::string_view compressed) const;
-  // Completes a backup atomically, and returns its number.
+  // Completes a backup atomically, and returns its number. Fails if one of its pages has been removed meanwhile.
   Result<uint64_t> AddManifest(const pb::BackupManifest& manifest);
   // Keeps the latest `kept_count` backups, and the pages that they name.
   Status RemoveOldBackups(size_t kept_count);
@@ -36,11 +36,14 @@ class BackupDirectory {
   Status RemoveUnusedPages();
 
  private:
+  Status Lock(Mode mode);
+  Status ListBackups();
   std::filesystem::path GetManifestPath(uint64_t number) const;
   std::filesystem::path GetPagePath(std::string_view hash) const;
 
   std::filesystem::path path_;
   UniqueDescriptor descriptor_;
+  UniqueDescriptor lock_file_;
   bool is_empty_ = true;
   bool ignores_syncfs_ = false;  // The kernel does not pass syncfs(2) to a FUSE file system.
   std::vector<uint64_t> numbers_;

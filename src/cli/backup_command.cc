@@ -9,6 +9,7 @@
 #include "cli/cluster_operator.h"
 #include "cli/commands.h"
 #include "cli/config_options.h"
+#include "cli/control_client.h"
 #include "cli/finding_format.h"
 #include "cli/progress_bar.h"
 #include "cluster/units.h"
@@ -145,11 +146,28 @@ class PrintedReport final : public backup::Report {
 
 using Operation = Function<Task<Status>(backup::Context&, std::shared_ptr<BackupDirectory>, ProgressPrinter&)>;
 
+// Such a backup would be lost together with the metadata.
+Status CheckIsOutsideCluster(const std::string& directory, const ClusterConfig& config) {
+  std::error_code error;
+  std::filesystem::path path = std::filesystem::absolute(directory, error);
+  while (!std::filesystem::exists(path, error) && path.has_relative_path()) path = path.parent_path();
+  pb::JobOptions options;
+  options.mutable_status();
+  const Result<pb::JobEvent> event = RunReportJob(path, options);
+  if (!event.ok() || event->status().cluster_id() != config.cluster_id) return {};
+  return {pb::NOT_PERMITTED,
+          fmt::format("{} is in this cluster's own file system; keep backups outside it", EscapeName(directory))};
+}
+
 ExitStatus RunOperation(const BackupOptions& options, BackupDirectory::Mode mode, Operation operation) {
   const auto cluster = ClusterOperator::Connect(options.files);
   if (!cluster.ok()) return ReportOperatorError(cluster.status());
   const Result<Network*> network = (*cluster)->GetPrivilegedNetwork();
   if (!network.ok()) return ReportStatus(network.status());
+  if (mode == BackupDirectory::Mode::kWrite) {
+    if (const Status status = CheckIsOutsideCluster(options.directory, (*cluster)->GetConfig()); !status.ok())
+      return ReportStatus(status);
+  }
   Result<BackupDirectory> directory = BackupDirectory::Open(options.directory, mode);
   if (!directory.ok()) return ReportStatus(directory.status());
   ProgressPrinter progress;
