@@ -50,7 +50,6 @@ The ancestors are on other shards, so the transaction first takes the directory-
 ## Limits
 
 - Empty directories, symbolic links and files with over 32 names stay. A time in the future keeps a file until then.
-- An `O_PATH` descriptor, and so a bind mount of one file, has no handle and protects nothing.
 - [Evidence for expiry](expiry-evidence.md) has the changes of 0.5.0.
 - The ancestors are read for each page, so a chain of 3,000 directories with 300 due files delayed its tree by 71 s.
 - A mount whose session has ended has no handles. Its open files expire one period after that.

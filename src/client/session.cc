@@ -482,6 +482,8 @@ Task<> Session::Poll(pb::PollRequest request) {
       if (request.session().session_id() == id_) RecordContact(send_time);
       ObserveTerm(response->term());
       generation_ = std::max(generation_, response->generation());
+      if (response->use_resolution_ms() != 0 && context_.options.observer != nullptr)
+        context_.options.observer->ReportUses(std::chrono::milliseconds(response->use_resolution_ms()));
       if (!is_current()) break;
       for (const pb::Revocation& revocation : response->revocations()) revocations_.Spawn(Revoke(revocation, 0s));
       for (const Fid fid : response->queried_handles()) {

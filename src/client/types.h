@@ -49,6 +49,8 @@ class CacheObserver {
   virtual Task<> RefreshOwner(Fid /*fid*/) { co_return; }
   // Visits the inodes for which it needs that call.
   virtual void VisitInodes(FunctionRef<void(Fid)> /*visit*/) {}
+  // At each poll while files expire: the shards need the uses that have no handle, at this resolution.
+  virtual void ReportUses(Duration /*resolution*/) {}
 };
 
 struct ClientOptions {

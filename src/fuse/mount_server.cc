@@ -17,6 +17,7 @@ MountServer::MountServer(MountOptions& options, Network& network, fuse_session* 
       kernel_cache_(notifier_, nodes_, options.cache_file_names),
       page_cache_(notifier_, options.mount_point, device),
       client_(network, options.config, AddObserver(options.client)) {
+  references_.emplace(client_, device);
   dispatcher_.inode_locks = &inode_locks_;
   dispatcher_.lock_queues = &lock_queues_;
   dispatcher_.outages = &outages_;
@@ -45,6 +46,7 @@ Task<Status> MountServer::Run() {
   const Status writeback = is_connected_ ? co_await dispatcher_.handlers->writes.WriteBackAllFiles() : Status();
   dispatcher_.handlers.reset();
   GetReplyCache().Clear();
+  references_.reset();
   ioctl_handler_.reset();
   const Status commit = co_await client_.CommitAllFiles();
   co_await client_.Shutdown();

@@ -3,6 +3,7 @@
 #include "fuse/dispatcher.h"
 #include "fuse/kernel/expiry_probe.h"
 #include "fuse/kernel/lock_prober.h"
+#include "fuse/kernel/path_reference_reporter.h"
 #include "fuse/mount.h"
 #include "fuse/takeover/handover.h"
 #include "runtime/proc_files.h"
@@ -12,8 +13,9 @@ namespace firn {
 // Passes the client's revocations to the kernel.
 class KernelObserver : public CacheObserver {
  public:
-  KernelObserver(KernelCache& kernel_cache, PageCache& page_cache, std::optional<RequestHandlers>& handlers)
-      : kernel_cache_(kernel_cache), page_cache_(page_cache), handlers_(handlers) {}
+  KernelObserver(KernelCache& kernel_cache, PageCache& page_cache, std::optional<RequestHandlers>& handlers,
+                 std::optional<PathReferenceReporter>& references)
+      : kernel_cache_(kernel_cache), page_cache_(page_cache), handlers_(handlers), references_(references) {}
 
   Task<> InvalidateLease(pb::Lease lease, uint64_t kernel_call_id) override {
     return kernel_cache_.InvalidateLease(std::move(lease), kernel_call_id);
@@ -37,11 +39,15 @@ class KernelObserver : public CacheObserver {
   void VisitInodes(FunctionRef<void(Fid)> visit) override {
     if (handlers_) handlers_->owners.VisitInodes(visit);
   }
+  void ReportUses(Duration resolution) override {
+    if (references_) references_->StartReportIfDue(resolution);
+  }
 
  private:
   KernelCache& kernel_cache_;
   PageCache& page_cache_;
   std::optional<RequestHandlers>& handlers_;
+  std::optional<PathReferenceReporter>& references_;
 };
 
 // Serves the requests of one FUSE session on the current loop. It reaches the kernel only through Kernel, so the
@@ -84,8 +90,9 @@ class MountServer {
                                 std::bind_front(&NodeTable::FindParentFid, &nodes_)};
   KernelCache kernel_cache_;
   PageCache page_cache_;
-  KernelObserver observer_{kernel_cache_, page_cache_, dispatcher_.handlers};
+  KernelObserver observer_{kernel_cache_, page_cache_, dispatcher_.handlers, references_};
   Client client_;
+  std::optional<PathReferenceReporter> references_;
   InodeLockMonitor inode_locks_{client_,     nodes_,       notifier_,         kernel_cache_,
                                 page_cache_, lock_queues_, dispatcher_.calls, absolute(options_.mount_point)};
   OutageBudget outages_{std::bind_front(&Client::GetRecoveryTime, &client_),

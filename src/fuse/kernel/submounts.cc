@@ -19,6 +19,13 @@ constexpr int kRefreshIntervalFactor = 10;
 
 MountPaths ScanMountNamespaces() {
   MountPaths paths;
+  VisitMountNamespaces([&](std::istream& mountinfo) { paths.merge(ListPathsOfMounts(mountinfo)); });
+  return paths;
+}
+
+}  // namespace
+
+void VisitMountNamespaces(FunctionRef<void(std::istream&)> visit) {
   absl::flat_hash_set<std::string> namespaces;
   for (const pid_t process : GetKernel().ListProcesses()) {
     const auto directory = std::filesystem::path("/proc") / std::to_string(process);
@@ -26,12 +33,9 @@ MountPaths ScanMountNamespaces() {
     const std::string mount_namespace = read_symlink(directory / "ns/mnt", link_error);
     if (link_error || !namespaces.insert(mount_namespace).second) continue;
     std::ifstream mountinfo(directory / "mountinfo");
-    paths.merge(ListPathsOfMounts(mountinfo));
+    visit(mountinfo);
   }
-  return paths;
 }
-
-}  // namespace
 
 // The oldest version on which this was observed.
 bool KeepsDentryAfterError() {

@@ -6,6 +6,7 @@
 #include <set>
 #include <string>
 
+#include "common/function.h"
 #include "common/time.h"
 #include "io/future.h"
 #include "io/task.h"
@@ -15,6 +16,9 @@ namespace firn {
 // Whether the kernel keeps a dentry whose revalidation fails. Older ones unhash it after any error but ENOMEM and
 // EINTR, which detaches the mounts at and below it in all mount namespaces. See journal/kernel-caching.md.
 bool KeepsDentryAfterError();
+
+// Visits the mountinfo file of each mount namespace that /proc shows. Blocks.
+void VisitMountNamespaces(FunctionRef<void(std::istream&)> visit);
 
 using MountPaths = std::set<std::filesystem::path>;
 

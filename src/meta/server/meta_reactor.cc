@@ -206,6 +206,7 @@ void MetaReactor::RegisterMethods() {
   classes.Register(methods::kCopyClasses, &ClassRegistryService::CopyClasses);
   MakeDispatcher<ClassResolver>(&Leader::class_resolver)
       .Register(methods::kReadAncestors, &ClassResolver::ReadAncestors);
+  MakeDispatcher<UseRecorder>(&Leader::uses).Register(methods::kRecordUses, &UseRecorder::RecordUses);
   MakeDispatcher<SweepService>(&Leader::sweeps).Register(methods::kSweep, &SweepService::Sweep);
 
   auto usage = MakeDispatcher<quota::UsageService>(&Leader::usage);

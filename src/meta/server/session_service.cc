@@ -46,6 +46,7 @@ Task<Result<pb::PollResponse>> SessionService::Poll(const CallContext& /*context
   FIRN_CO_RETURN_IF_ERROR(response);
   *response->mutable_leader_time() = core_.GetLeaderTime();
   response->set_generation(GetEntryGeneration(core_.GetAppliedIndex()));
+  response->set_use_resolution_ms(ToMilliseconds(uses_.GetReportInterval()));
   co_return response;
 }
 

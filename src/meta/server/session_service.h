@@ -1,13 +1,13 @@
 #pragma once
 
-#include "meta/server/leader_core.h"
+#include "meta/server/use_recorder.h"
 
 namespace firn::meta {
 
 // Opens and closes sessions, and serves their long polls.
 class SessionService {
  public:
-  explicit SessionService(LeaderCore& core) : core_(core) {}
+  SessionService(LeaderCore& core, const UseRecorder& uses) : core_(core), uses_(uses) {}
 
   Task<Result<pb::OpenSessionResponse>> Open(const CallContext& context, const pb::OpenSessionRequest& request);
   Task<Result<pb::Empty>> Close(const CallContext& context, const pb::CloseSessionRequest& request);
@@ -16,6 +16,7 @@ class SessionService {
 
  private:
   LeaderCore& core_;
+  const UseRecorder& uses_;
 };
 
 }  // namespace firn::meta

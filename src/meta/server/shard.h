@@ -50,7 +50,7 @@ struct Leader {
   UseRecorder uses{core, class_resolver};
   TieringService tiering{core, *coordinator, releases, class_resolver};
   ReadService reads{core, tiering, uses};
-  SessionService sessions{core};
+  SessionService sessions{core, uses};
   LockService locks{core};
   MutationService mutations{core, transactions, releases, tiering};
   StageRegistry stage_registry{core};

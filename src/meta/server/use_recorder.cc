@@ -2,7 +2,9 @@
 
 #include <sys/stat.h>
 
+#include "cluster/class_methods.h"
 #include "common/retry_delays.h"
+#include "meta/batch_size.h"
 #include "meta/state/class_state.h"
 #include "meta/state/policy_index.h"
 
@@ -10,7 +12,7 @@ namespace firn::meta {
 namespace {
 
 constexpr Duration kMaxTickInterval = 10s;
-constexpr size_t kFilesPerEntry = 128;
+constexpr size_t kFilesPerEntry = kMaxUsesPerEntry;
 constexpr Duration kPageInterval = 200us;
 
 }  // namespace
@@ -25,6 +27,22 @@ Task<Status> UseRecorder::RecordOpen(Fid fid) {
   pb::ClassCommand command;
   command.mutable_record_uses()->add_fids(fid);
   return ExecuteClassCommand(core_, std::move(command));
+}
+
+Task<Result<pb::Empty>> UseRecorder::RecordUses(const CallContext& /*context*/, const pb::FidList& request) {
+  FIRN_CO_RETURN_IF_ERROR(CheckBatchSize("fids", request.fids_size(), kMaxUsesPerEntry));
+  FIRN_CO_RETURN_IF_ERROR(co_await core_.ConfirmLeadership());
+  pb::ClassCommand command;
+  for (const Fid fid : request.fids()) {
+    if (IsUseOutdated(fid)) command.mutable_record_uses()->add_fids(fid);
+  }
+  if (command.has_record_uses()) FIRN_CO_RETURN_IF_ERROR(co_await ExecuteClassCommand(core_, std::move(command)));
+  co_return pb::Empty();
+}
+
+Duration UseRecorder::GetReportInterval() const {
+  const bool has_reports = classes_.HasExpiry() && GetFeatureLevel(core_.GetRouter().GetMap()) >= kFormat5Level;
+  return has_reports ? classes_.GetUseResolution() : 0s;
 }
 
 Task<> UseRecorder::Run() {

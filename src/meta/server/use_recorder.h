@@ -14,6 +14,10 @@ class UseRecorder {
   // The reply to the open waits for this, so that no failover loses the use.
   Task<Status> RecordOpen(Fid fid);
 
+  Task<Result<pb::Empty>> RecordUses(const CallContext& context, const pb::FidList& request);
+  // How often clients are to call RecordUses, or zero.
+  Duration GetReportInterval() const;
+
  private:
   bool HasOldRecord(Fid fid) const;
   Task<> Run();

@@ -1,5 +1,6 @@
 """`firn class` (docs/operators/policies.md)."""
 
+import contextlib
 import json
 import mmap
 import os
@@ -10,6 +11,7 @@ import time
 
 import pytest
 
+from support.marks import requires_root
 from support.recovery import (
     accept_metadata_disks,
     find_shard_leader,
@@ -84,6 +86,21 @@ def test_expiry_spares_what_is_in_use_or_outside_the_class(cluster):
     cluster.run_firn("stage", "release", "job", mount)
     wait_until(lambda: not {"mapped", "open", "staged"} & set(os.listdir(scratch)), "their expiry", EXPIRY_TIMEOUT)
     cluster.assert_fsck_passes()
+
+
+@requires_root
+def test_expiry_spares_files_that_are_held_without_an_open(cluster, tmp_path):
+    scratch = cluster.mounts[0] / "scratch"
+    write_files(scratch, "bound", "referenced", "unused")
+    (tmp_path / "target").touch()
+    with contextlib.ExitStack() as references:
+        references.callback(os.close, os.open(scratch / "referenced", os.O_PATH))
+        subprocess.run(["mount", "--bind", scratch / "bound", tmp_path / "target"], check=True)
+        references.callback(subprocess.run, ["umount", tmp_path / "target"], check=True)
+        apply_expiry(cluster, period=10)
+        wait_until(lambda: "unused" not in os.listdir(scratch), "the expiry", EXPIRY_TIMEOUT)
+        assert list_files(scratch) == ["bound", "referenced"]
+    wait_until(lambda: not list_files(scratch), "their expiry", EXPIRY_TIMEOUT)
 
 
 def test_period_counts_from_the_last_arrival_or_open(cluster):
