@@ -27,7 +27,7 @@ std::map<NodeId, std::string> ListStorageNodeNames(const pb::ClusterMap& map, co
   std::map<NodeId, std::string> names;
   for (const NodeId node : GetStorageNodes(map)) names[node] = FindNode(map, node)->name();
   for (const NodeConfig& node : config.nodes) {
-    if ((node.role == kDataRole || node.role == kArchiveRole) && FindNode(map, node.id) == nullptr)
+    if ((node.role == kDataRole || node.role == kArchiveRole) && FindNode(map, node.id) == nullptr && !node.is_removed)
       names[node.id] = node.name;
   }
   if (!MayFollow(map, backup_map)) {
@@ -91,8 +91,9 @@ void AddConfiguredNodes(Network& network, const ClusterConfig& config) {
   pb::ClusterMap map = *network.GetClusterMap();
   for (const NodeConfig& node : config.nodes) {
     if (FindNode(map, node.id) != nullptr || FindNodeByName(map, node.name) != nullptr) continue;
-    *map.add_nodes() = ToMapNode(node);
-    if (node.role == kArchiveRole) map.add_archive_nodes(node.id);
+    pb::MapNode& added = *map.add_nodes() = ToMapNode(node);
+    if (node.is_removed) added.set_state(pb::NODE_REMOVED);
+    if (node.role == kArchiveRole && !node.is_removed) map.add_archive_nodes(node.id);
   }
   if (map.nodes_size() != network.GetClusterMap()->nodes_size()) SupersedeMap(network, std::move(map));
 }

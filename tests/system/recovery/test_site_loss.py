@@ -2,7 +2,7 @@
 
 import pytest
 
-from maintenance.test_membership import add_node, retire_node, run_command
+from maintenance.test_membership import add_node, list_nodes, retire_node, run_command
 from names.test_namespace import make_directory_on_shard
 from recovery.test_backup import assert_restore_is_refused, create_backup, restore_backup
 from support.backend_fixtures import provide_backend, start_cluster_with_backend  # noqa: F401
@@ -31,6 +31,8 @@ def lose_all_disks(cluster):
 def test_restore_uses_added_archive_nodes(cluster, is_backup_older):
     if is_backup_older:
         create_backup(cluster)
+        add_node(cluster, "archive")
+        retire_node(cluster, "archive-2")
     for name in ("archive-0", "archive-1"):
         add_node(cluster, "archive")
         if is_backup_older:
@@ -48,6 +50,22 @@ def test_restore_uses_added_archive_nodes(cluster, is_backup_older):
     assert_same_bytes((cluster.mounts[0] / "file").read_bytes(), content)
 
 
+@pytest.mark.parametrize("role", ["meta", "data", "mover"])
+def test_restore_needs_no_removed_node(cluster, role):
+    add_node(cluster, role)
+    run_command(cluster, "node", "drain", f"{role}-0", "--wait")
+    cluster.kill(cluster.get_process(f"{role}-0"))
+    run_command(cluster, "node", "remove", f"{role}-0")
+    content = cluster.create_released_file("file", 100 * KIB)
+    create_backup(cluster)
+    lose_all_disks(cluster)
+
+    restore_backup(cluster)
+
+    assert_same_bytes((cluster.mounts[0] / "file").read_bytes(), content)
+    assert list_nodes(cluster)[0][f"{role}-0"]["state"] == "removed"
+
+
 def test_restore_names_the_files_whose_undelete_may_be_lost(cluster):
     cluster.create_released_file("file", 100 * KIB)
     (cluster.mounts[0] / "file").unlink()
@@ -63,6 +81,7 @@ def test_restore_names_the_files_whose_undelete_may_be_lost(cluster):
 def test_restore_is_refused_until_a_shard_with_copies_is_added_again(cluster):
     create_backup(cluster)
     run_command(cluster, "shard", "add", "1")
+    cluster.restart_all()  # The mount places directories by the map that it has.
     directory = make_directory_on_shard(cluster.mounts[0], "directory", lambda shard: shard == 2)
     content = cluster.create_released_file(directory.name + "/file", 100 * KIB)
     lose_all_disks(cluster)
