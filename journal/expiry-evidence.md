@@ -20,7 +20,7 @@ A shard that is down stops expiry in all trees. An outage shorter than one tick 
 
 | Event | Before | Now |
 | --- | --- | --- |
-| A release | Removed all pins | Removes the caller's pin, whose end stays in the inode for expiry. Refusing the release was rejected: any reader could then keep an owner from freeing space |
+| A release | Removed all pins | Removes the caller's pin, or for root all pins. Their end stays in the inode for expiry. Refusing the release was rejected: any reader could then keep an owner from freeing space |
 | The last pin, request or flag ends | The file could go at once, also if a step of the clock or a limit had ended the pin | Counts as a use. It sets only `last_use_time_s`, so the order of releases is as before and a stub keeps its short encoding |
 | Root sets `noarchive` after a user | The flag became root's, which spares nothing | A further bit keeps sparing the file. Letting every `noarchive` spare would stop expiry in trees that root has flagged |
 | A restore | Was a use only if it brought data | Each request and each completion is a use |

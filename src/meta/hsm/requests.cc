@@ -102,10 +102,9 @@ ErrorCode RequestRelease(ShardState& state, pb::Inode& inode, const pb::MutateCo
   return error == pb::NOT_ARCHIVED && awaits_rebuild ? pb::UNAVAILABLE : error;
 }
 
-// The pins of other users outlast a release.
 void UnpinReleasedFile(ShardState& state, pb::Inode& inode, uint32_t uid) {
   if (!rules::kProtectionsAreKept.AppliesTo(state.entry_version()) || GetPinEnd(inode) == 0) return;
-  RemovePinForRelease(inode, uid);
+  RemovePinsForRelease(inode, uid);
   inode.mutable_tiering()->clear_grace_end_ms();
   state.PutInode(inode);
 }

@@ -147,9 +147,9 @@ void RemovePins(pb::Inode& inode, FunctionRef<bool(const pb::Pin&)> predicate) {
   pins.erase(std::remove_if(pins.begin(), pins.end(), predicate), pins.end());
 }
 
-void RemovePinForRelease(pb::Inode& inode, uint32_t uid) {
+void RemovePinsForRelease(pb::Inode& inode, uint32_t uid) {
   RemovePins(inode, [&](const pb::Pin& pin) {
-    if (pin.stage_id() != 0 || pin.uid() != uid) return false;
+    if (pin.stage_id() != 0 || (pin.uid() != uid && uid != 0)) return false;
     inode.set_released_pin_end_ms(std::max(inode.released_pin_end_ms(), pin.end_ms()));
     return true;
   });

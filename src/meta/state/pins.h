@@ -53,8 +53,8 @@ ErrorCode AddPin(const ShardState& state, pb::Inode& inode, const pb::Pin& pin, 
 
 void RemovePins(pb::Inode& inode, FunctionRef<bool(const pb::Pin&)> predicate);
 
-// For a release on the request of `uid`. Removes that user's pin, which still spares the file from expiry until its
-// end.
-void RemovePinForRelease(pb::Inode& inode, uint32_t uid);
+// For a release on the request of `uid`. Removes that user's pin, or for root those of all users. They still spare the
+// file from expiry until their end.
+void RemovePinsForRelease(pb::Inode& inode, uint32_t uid);
 
 }  // namespace firn::meta

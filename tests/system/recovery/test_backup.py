@@ -462,7 +462,8 @@ def test_file_that_was_undeleted_after_the_backup_is_reported_and_gets_a_whole_p
     create_backup(cluster)
     # No archive node records this undelete.
     cluster.kill(*cluster.list_processes("archive"))
-    cluster.run_firn("undelete", path)
+    assert cluster.run_firn("undelete", path, check=False).returncode == os.EX_TEMPFAIL
+    assert path.exists()
 
     destroy_metadata(cluster)
     _, totals = restore_backup(cluster)

@@ -41,19 +41,18 @@ class ExpiryProtectionTest : public ClassClusterTest {
 };
 
 TEST_F(ExpiryProtectionTest, PinsSpareAFileAcrossReleases) {
-  for (const auto& [name, uid] : {std::pair("own", kOwnerUid), std::pair("foreign", kReaderUid)}) {
+  for (const auto& [name, uid] : {std::pair("own", kOwnerUid), {"foreign", kReaderUid}, {"by_root", kReaderUid}}) {
     const Fid fid = MakeFile(scratch, name, "content");
     RunRequestAs(uid, pb::HSM_RESTORE, MakeRequestFile(fid, kPinDuration));
     ArchiveAndRelease({MakeRequestFile(fid)});
-    RunRequestAs(0, pb::HSM_RELEASE, MakeRequestFile(fid));
+    RunRequestAs(std::string_view(name) == "by_root" ? 0 : kOwnerUid, pb::HSM_RELEASE, MakeRequestFile(fid));
   }
   EXPECT_EQ(SumCounter(&pb::ShardCounters::pinned_bytes), std::ssize(std::string_view("content")));
   ApplyExpiry();
   world.RunFor(3 * kExpiryTime);
-  EXPECT_TRUE(HasName(scratch, "own"));
-  EXPECT_TRUE(HasName(scratch, "foreign"));
+  for (const char* name : {"own", "foreign", "by_root"}) EXPECT_TRUE(HasName(scratch, name)) << name;
   world.RunFor(kPinDuration);
-  EXPECT_FALSE(HasName(scratch, "own") || HasName(scratch, "foreign"));
+  for (const char* name : {"own", "foreign", "by_root"}) EXPECT_FALSE(HasName(scratch, name)) << name;
   ExpectCleanFsck();
 }
 
