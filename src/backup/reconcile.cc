@@ -89,7 +89,24 @@ Task<Status> VerifyShard(RecoveryRun& run, ShardId shard) {
   co_return co_await VerifyChunks(run, shard);
 }
 
+Task<Status> ScanShard(Context& context, ShardId shard,
+                       const std::function<void(const pb::ScanShardResponse&)>& visit) {
+  pb::ScanShardRequest request;
+  request.set_is_for_recovery(true);
+  do {
+    const Result<pb::ScanShardResponse> page = co_await context.CallShard(shard, methods::kScanShard, request);
+    FIRN_CO_RETURN_IF_ERROR(page);
+    visit(*page);
+    request.set_cursor(page->cursor());
+  } while (!request.cursor().empty());
+  co_return Status();
+}
+
 }  // namespace
+
+Task<Status> ScanAllShards(Context& context, std::function<void(const pb::ScanShardResponse&)> visit) {
+  co_return co_await context.RunForEachShard([&](ShardId shard) { return ScanShard(context, shard, visit); });
+}
 
 Task<Status> VerifyObjects(RecoveryRun& run, ShardId shard) {
   pb::VerifyFilesRequest request;

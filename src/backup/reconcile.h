@@ -37,6 +37,12 @@ Task<Result<std::vector<pb::RecoveryName>>> AddNames(RecoveryRun& run, std::vect
 // Makes the names and the inodes of all shards agree, and gives each inode a path. Follows RepairPartitions.
 Task<Status> RepairNames(RecoveryRun& run);
 
+// Moves each inode into the project of its directory. Requires that the shards serve.
+Task<Status> RepairProjects(Context& context);
+
+// Visits all inodes and names, also of halted shards.
+Task<Status> ScanAllShards(Context& context, std::function<void(const pb::ScanShardResponse&)> visit);
+
 // Stores the paths of all findings. A restore also removes the names of the files whose content is gone, and names the
 // adopted ones. `reports_deleted_files` also reports each file that stays deleted and has a copy.
 Task<Status> ResolveFindings(RecoveryRun& run, bool reports_deleted_files = false);

@@ -78,6 +78,9 @@ Task<Status> RecoveryRun::Finish() {
   FIRN_CO_RETURN_IF_ERROR(report_.Finish(totals_));
   FIRN_CO_RETURN_IF_ERROR(
       co_await Context::RunForShards(ListUnfinishedShards(), [this](ShardId shard) { return FinishShard(shard); }));
+  // While the findings exist, a repeat of the command reaches this step again.
+  if (!states_.empty() && states_.begin()->second.is_rollback())
+    FIRN_CO_RETURN_IF_ERROR(co_await RepairProjects(context_));
   // The report is complete and the shards serve, so findings that stay cost only their space.
   pb::RecoveryCommand command;
   command.set_drop_findings(true);

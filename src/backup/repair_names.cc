@@ -129,20 +129,8 @@ class NameRepairer {
 
   // This and RepairFids return false after they have set status_.
   Task<bool> ScanShards(LinkSums::PageVisitor visitor) {
-    status_ = co_await context_.RunForEachShard([&](ShardId shard) { return ScanShard(shard, visitor); });
+    status_ = co_await ScanAllShards(context_, std::move(visitor));
     co_return status_.ok();
-  }
-
-  Task<Status> ScanShard(ShardId shard, const LinkSums::PageVisitor& visitor) {
-    pb::ScanShardRequest request;
-    request.set_is_for_recovery(true);
-    do {
-      const Result<pb::ScanShardResponse> page = co_await context_.CallShard(shard, methods::kScanShard, request);
-      FIRN_CO_RETURN_IF_ERROR(page);
-      visitor(*page);
-      request.set_cursor(page->cursor());
-    } while (!request.cursor().empty());
-    co_return Status();
   }
 
   Task<bool> RepairFids(std::vector<Fid> fids, bool are_unreachable) {

@@ -2,6 +2,7 @@
 
 import errno
 import itertools
+import json
 import os
 import shutil
 import time
@@ -14,6 +15,7 @@ from support.files import create_directories, write_file
 from support.marks import requires_root
 from support.recovery import POSITION_DELAY, run_operator_command
 from support.users import OTHER_USER
+from support.waiting import wait_until
 
 pytestmark = [
     requires_root,
@@ -204,3 +206,23 @@ def test_cycle_of_directories_is_in_lost_found(cluster):
     roll_back_second_shard(cluster, lambda: outer.rename(inner.rename(second / "inner") / "outer"))
 
     assert [path.read_text() for path in cluster.mounts[0].rglob("lost+found/**/child")] == ["child"]
+
+
+def test_tree_on_the_rolled_back_shard_joins_its_project_again(cluster):
+    project, outside = create_directory_on_each_shard(cluster)
+    directory = create_directory_on_shard(project, 2)
+    (directory / "file").touch()
+    (outside / "moved").touch()
+    (outside / "moved").rename(project / "moved")
+
+    def count_project_files():
+        rows = map(json.loads, cluster.run_firn("quota", "report", "--json", cluster.mounts[0]).stdout.splitlines())
+        return [row["files"] for row in rows if row["kind"] == "project"]
+
+    def create_project():
+        cluster.run_firn("quota", "set", "--project", project, "--files", "100", cluster.mounts[0])
+        wait_until(lambda: count_project_files() == [4], "the propagation")
+
+    roll_back_second_shard(cluster, create_project)
+
+    wait_until(lambda: count_project_files() == [4], "the repair of the project")
