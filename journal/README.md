@@ -2,7 +2,7 @@
 
 Each file records one decision: the problem, the options with their measurements, the failed attempts and the choice. An entry describes
 the code of its date, and the [manual](../docs/README.md) describes the present. [Where the system stands](weakest-points.md) lists what is open, and
-[bugs/](bugs/) has a short file for each fixed bug.
+[bugs/](bugs/) has a short file for each fixed bug, and for the open ones whose titles begin with "Open:".
 
 ## Namespace and transactions
 

@@ -1,6 +1,5 @@
 """What an administrator uses: metrics, logs, certificates, completion and the mount helper."""
 
-import contextlib
 import errno
 import json
 import os
@@ -17,6 +16,7 @@ from support.errors import get_errno, raises_errno
 from support.files import KIB, create_tree
 from support.marks import requires_root
 from support.metrics import find_free_address, scrape_metrics
+from support.mount_helper import run_mount_helper
 from support.waiting import wait_until
 
 DEPLOY_DIRECTORY = Path(__file__).parents[3] / "deploy"
@@ -127,20 +127,6 @@ def test_completion(binary_directory, words, expected):
     script += '_firn_complete; echo "${COMPREPLY[@]}"'
     result = subprocess.run(["bash", "-c", script, binary_directory / "firn"], capture_output=True, text=True)
     assert (result.stdout.split(), result.stderr) == (expected, "")
-
-
-@contextlib.contextmanager
-def run_mount_helper(cluster, directory, options):
-    """Yields the helper's result. Like the package, puts it next to the executable."""
-    helper = shutil.copy(DEPLOY_DIRECTORY / "mount.firn", directory)
-    (directory / "firn").symlink_to(cluster.binary_directory / "firn")
-    (directory / "mount point").mkdir()
-    options = f"config={cluster.directory / 'firn.toml'},log_file={directory / 'log'},{options}"
-    try:
-        command = [helper, "firn", directory / "mount point", "-o", options]
-        yield subprocess.run(command, capture_output=True, text=True, timeout=60)
-    finally:
-        subprocess.run(["umount", "--lazy", directory / "mount point"], capture_output=True)
 
 
 @requires_root

@@ -6,7 +6,6 @@ import os
 import pty
 import signal
 import subprocess
-from pathlib import Path
 
 import pytest
 
@@ -14,10 +13,10 @@ from support.files import KIB, MIB, append_bytes, create_directories, write_file
 from support.manifest import format_manifest, run_import, write_volumes
 from support.marks import requires_root
 from support.recovery import find_shard_leader, run_operator_command
+from support.slurm import FakeSlurm
 from support.users import OTHER_USER, OWNER
 from support.waiting import call_within, map_in_parallel, wait_until
 
-SBATCH_WRAPPER = Path(__file__).parents[3] / "deploy/firn-sbatch"
 # Root may pin 20 MiB.
 small_tier = pytest.mark.cluster_options(fast_tier_capacity="40MiB")
 
@@ -370,32 +369,6 @@ def test_queue_has_filters_and_a_summary(shared_cluster, directory, run_firn_as)
         result = cluster.run_firn("hsm", "queue", f"{option}={value}", directory, check=False)
         assert (result.returncode, option in result.stderr) == (2, True)
     cluster.run_firn("stage", "release", "queued", directory)
-
-
-class FakeSlurm:
-    """Stand-ins for Slurm's commands that record their calls. Job N has its script in the file N."""
-
-    SCRIPT = """#!/bin/bash
-        cd "${0%/*}"
-        echo "${0##*/} $*" >>calls
-        if [[ $0 == */sbatch ]]; then job=$(grep -c ^sbatch calls) && cat >"$job" && echo "$job;cluster"; fi"""
-
-    def __init__(self, cluster, directory):
-        self.directory = directory
-        self.environment = os.environ | {"PATH": f"{directory}:{cluster.binary_directory}:{os.environ['PATH']}"}
-        for name in ("sbatch", "scontrol", "scancel"):
-            (directory / name).write_text(self.SCRIPT)
-            (directory / name).chmod(0o755)
-
-    def submit_job(self, *inputs):
-        command = [SBATCH_WRAPPER, *inputs, "--", "--nodes=64", "model.sh"]
-        return subprocess.run(command, env=self.environment, input="", capture_output=True, text=True, timeout=120)
-
-    def start_job(self, job):
-        return subprocess.Popen(["bash", self.directory / str(job)], env=self.environment)
-
-    def list_calls(self):
-        return (self.directory / "calls").read_text().splitlines()
 
 
 @pytest.mark.parametrize("restore_fails", [False, True])

@@ -47,15 +47,19 @@ def apply_new_class(cluster, directory, *policy_options):
     cluster.run_firn("class", "apply", directory.name, directory)
 
 
-def release_to_backend(cluster, *paths):
+def wait_until_evicted(cluster):
     """Returns once the back end has all volumes, and the nodes' disks have none."""
 
     def is_evicted():
         archive = cluster.get_status()["archive"]
         return archive["uploads_completed"] > 0 and archive["spooled_bytes"] == archive["cached_bytes"] == 0
 
-    cluster.archive_and_release(*paths)
     wait_until(is_evicted, "the upload and eviction of all volumes", 90, 0.5)
+
+
+def release_to_backend(cluster, *paths):
+    cluster.archive_and_release(*paths)
+    wait_until_evicted(cluster)
 
 
 def spawn_reader(cluster, path):
