@@ -1,17 +1,14 @@
 """Data disks that are read-only, hang or lack inodes, and the drain of dead nodes."""
 
-import contextlib
 import os
-import shutil
 import subprocess
-import time
-from pathlib import Path
 
 import pytest
 
 from support.archive_nodes import run_node_command
 from support.commands import assert_readable, get_node_status
 from support.files import KIB, MIB, assert_tree_content, create_tree, make_content
+from support.frozen_disks import freeze_disk, move_to_ext4, requires_ext4
 from support.marks import reproduces_open_bug, requires_root
 from support.recovery import run_operator_command
 from support.waiting import wait_until
@@ -63,26 +60,7 @@ def test_chunks_are_replicated_beside_a_disk_without_inodes(cluster):
     cluster.assert_fsck_passes()
 
 
-@contextlib.contextmanager
-def freeze_data_directory(cluster, node):
-    """Restarts `node` on an ext4 image, and freezes that for the duration of a with block."""
-    cluster.kill(node)
-    saved_directory = Path(node.data_dir).rename(cluster.scratch_directory / "saved")
-    os.mkdir(node.data_dir)
-    image = cluster.scratch_directory / "image"
-    subprocess.run(["mkfs.ext4", "-q", "-m0", "-d", saved_directory, image, "1G"], check=True)
-    subprocess.run(["mount", "-o", "loop", image, node.data_dir], check=True)
-    cluster.start(node)
-    # The mounts avoid a node for a moment after its restart.
-    time.sleep(5)
-    subprocess.run(["fsfreeze", "--freeze", node.data_dir], check=True)
-    try:
-        yield
-    finally:
-        subprocess.run(["fsfreeze", "--unfreeze", node.data_dir], check=True)
-
-
-@pytest.mark.skipif(not shutil.which("mkfs.ext4"), reason="needs mkfs.ext4")
+@requires_ext4
 @pytest.mark.cluster_options(data_nodes=4, replacement_delay="10s")
 @reproduces_open_bug("a data node whose only disk hangs is never failed or replaced", is_slow=True)
 def test_node_with_a_hung_data_directory_is_replaced(cluster):
@@ -92,7 +70,7 @@ def test_node_with_a_hung_data_directory_is_replaced(cluster):
     node, *other_nodes = cluster.list_processes("data")
     file_count = 40
 
-    with freeze_data_directory(cluster, node):
+    with freeze_disk(move_to_ext4(cluster, node)):
         create_tree(cluster.mounts, "files", file_count, 4 * MIB)
 
         wait_until(lambda: all(map(has_all_chunks, other_nodes)), "three copies of each chunk", 70, 1)
