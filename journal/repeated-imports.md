@@ -28,3 +28,14 @@ therefore counts the skipped lines and names `--reapply`.
 
 The comparison of locations, owners and modes is the command's own, so it works at each feature level. Without a record
 it reports a conflict whenever it cannot show that the file is that of the line.
+
+**Cost.** An import of 2 million synthetic files into one metadata node with two shards, three times with each version
+in turn on a busy machine:
+
+| | 0.4.0 | With the records |
+| --- | --- | --- |
+| CPU time of the metadata node | 29.6 to 31.1 s | 46.3 to 49.9 s |
+| CPU time of the command | 7.9 to 8.1 s | 8.4 to 8.6 s |
+| Size of a backup | 84.9 MB | 100.8 MB |
+
+Each line costs two reads of an absent key and one write. A record stays after its file is removed.

@@ -219,11 +219,8 @@ pb::CopyResult VolumeStore::DescribeCopy(const pb::ArchiveObject& object, const 
   *result.mutable_id() = object.id();
   const std::optional<pb::CopyRecord> record = catalog_->FindCopy(ObjectId::FromProto(object.id()));
   if (!record) {
-    const auto is_unscanned = [this](const pb::ArchiveLocation& location) {
-      return location.node() == node_ && !recovery_.GetScanError(location.volume()).ok();
-    };
-    const bool is_unknown =
-        object.locations().empty() ? recovery_.HasScanErrors() : std::ranges::any_of(object.locations(), is_unscanned);
+    // A repack or repair may have moved the copy from its location in `object` to any volume.
+    const bool is_unknown = recovery_.HasScanErrors() && !catalog_->IsPurged(ObjectId::FromProto(object.id()));
     result.set_code(is_unknown ? pb::UNAVAILABLE : pb::NOT_FOUND);
   } else if (record->is_unreadable() || errors.contains(record->volume())) {
     result.set_code(pb::UNAVAILABLE);

@@ -1,5 +1,6 @@
 #include "backend/command_backend.h"
 
+#include <sys/stat.h>
 #include <sysexits.h>
 #include <unistd.h>
 
@@ -28,6 +29,16 @@ std::string_view StripWhitespace(std::string_view text) {
   return {stripped.data(), stripped.size()};
 }
 
+// `cp` gives a download the mode of a write-protected object. A link is left alone, because it is the object itself.
+// The node reports a file that it cannot use when it opens it.
+Status MakeWritable(const std::filesystem::path& file) {
+  struct stat status{};
+  if (lstat(file.c_str(), &status) == 0 && S_ISREG(status.st_mode) && status.st_nlink == 1 &&
+      (status.st_mode & S_IWUSR) == 0 && status.st_uid == geteuid() && chmod(file.c_str(), S_IRUSR | S_IWUSR) != 0)
+    return {pb::IO_ERROR, MakeErrnoStatus(errno, "cannot make " + file.native() + " writable").message()};
+  return {};
+}
+
 class CommandBackend final : public VolumeBackend {
  public:
   // `read_prefix` precedes the names of the calls `get` and `stat`.
@@ -51,8 +62,9 @@ class CommandBackend final : public VolumeBackend {
   }
 
   Task<Status> Get(std::string name, std::string path) override {
-    co_return (co_await Run({read_prefix_ + "get", name, root_directory_ / path}, node_.archive.transfer_timeout))
-        .status();
+    const std::filesystem::path file = root_directory_ / path;
+    FIRN_CO_RETURN_IF_ERROR(co_await Run({read_prefix_ + "get", name, file}, node_.archive.transfer_timeout));
+    co_return co_await calls_.Run([file](const CancellationFlag& /*flag*/) { return MakeWritable(file); });
   }
 
   Task<Result<uint64_t>> GetSize(std::string name) override {

@@ -50,7 +50,10 @@ void RecallQueue::Start(VolumeId volume, bool is_background) {
     return;
   }
   if (recalls_.size() >= kMaxRecallCount) return;
-  const auto is_background_recall = [](const auto& item) { return item.second.is_background; };
+  // The recall of an unreadable volume may never end, and so must not keep the others from starting.
+  const auto is_background_recall = [](const auto& item) {
+    return item.second.is_background && item.second.medium_failure_count == 0;
+  };
   if (is_background && std::ranges::count_if(recalls_, is_background_recall) >= kMaxBackgroundRecallCount) return;
   Recall& recall = recalls_[volume];
   recall.request_time = GetNow();

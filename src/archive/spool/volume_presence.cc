@@ -131,7 +131,9 @@ void VolumePresence::RecordDownload(VolumeId volume, bool matches_upload) {
 }
 
 void VolumePresence::RecordVerification(VolumeId volume) {
-  RecordDownload(volume, /*matches_upload=*/true);
+  // Otherwise the time stays that of the last download, because a cached file shows nothing about the object since.
+  if (IsAltered(catalog_.FindVolume(volume).value_or(pb::VolumeRecord())))
+    RecordDownload(volume, /*matches_upload=*/true);
   unverified_volumes_.erase(volume);
 }
 

@@ -6,6 +6,16 @@ namespace {
 
 class BackendEvidenceTest : public SpoolTest {
  protected:
+  static constexpr Duration kScrubInterval = 1h;
+
+  BackendEvidenceTest() : SpoolTest(MakeScrubbingConfig()) {}
+
+  static ClusterConfig MakeScrubbingConfig() {
+    ClusterConfig config = MakeBackendConfig();
+    for (NodeConfig& node : config.nodes) node.archive.scrub_interval = kScrubInterval;
+    return config;
+  }
+
   std::string GetVolumeIdentityName() const { return fmt::format("owner-{}-{}.volume", config.cluster_id, kFirstNode); }
 
   void FlipStoredBit(uint64_t number) {
@@ -81,6 +91,28 @@ TEST_F(BackendEvidenceTest, RemovedVolumeThatALateUploadBringsBackTakesNoCopy) {
     ASSERT_EQ(GetObjectName(1), new_name);
     ASSERT_TRUE(GetStore().GetObjects().contains(new_name));
   }
+}
+
+TEST_F(BackendEvidenceTest, CopyThatHasMovedToAnUnreadVolumeIsNotLost) {
+  ArchiveAndStore({{1, 1000}});
+  const pb::ArchiveObject old_object = GetObject(1);
+  RetireVolumeOf(1);
+  world.RunFor(2min);
+  nodes[1]->Pause();
+  GetStore().GetConditions().unreadable_names = {GetIndexObjectName(GetLocation(kFirstNode, 1).volume())};
+  RestartWithImage(*nodes[0], {});
+  world.RunFor(1min);
+  EXPECT_EQ(RunOnMover(client.ConfirmCopies(kFirstNode, {old_object}, 1s))->front().code(), pb::UNAVAILABLE);
+}
+
+TEST_F(BackendEvidenceTest, ScrubOfACachedFileDoesNotVouchForTheObject) {
+  ArchiveAndStore({{1, 1000}});
+  ASSERT_EQ(RecallAndRead(1), pb::OK);
+  FlipStoredBit(1);
+  for (const TimePoint end_time = world.GetNow() + kScrubInterval + 30min; world.GetNow() < end_time; world.RunFor(2s))
+    ASSERT_EQ(Read(kFirstNode, {1}), pb::OK);
+  world.RunFor(15min);
+  EXPECT_EQ(GetNodeStatus(kFirstNode).bad_copies_found(), 1);
 }
 
 TEST_F(BackendEvidenceTest, CopyInAnAlteredVolumeIsNotConfirmedUntilItIsRebuilt) {

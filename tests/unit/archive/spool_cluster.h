@@ -18,7 +18,7 @@ inline ClusterConfig MakeBackendConfig() {
 // An ArchiveCluster whose nodes have back ends.
 class SpoolTest : public testing::Test, public ArchiveCluster {
  protected:
-  SpoolTest() : ArchiveCluster(MakeBackendConfig()) {}
+  explicit SpoolTest(ClusterConfig cluster_config = MakeBackendConfig()) : ArchiveCluster(std::move(cluster_config)) {}
 
   sim::SimObjectStore& GetStore(size_t index = 0) { return nodes[index]->GetObjectStore(); }
   std::string GetObjectName(uint64_t number) { return GetVolumeObjectName(GetLocation(kFirstNode, number).volume()); }

@@ -282,6 +282,17 @@ TEST_F(SpoolTest, VolumeWhoseRecallKeepsFailingIsRebuilt) {
   for (uint64_t number : {1, 2}) EXPECT_EQ(RecallAndRead(number), pb::OK);
 }
 
+TEST_F(SpoolTest, UnreadableVolumesDoNotStopOtherBackgroundRecalls) {
+  constexpr uint64_t kUnreadableCount = 10;
+  for (uint64_t number = 1; number <= kUnreadableCount + 1; ++number) ArchiveAndStore({{number, 1000}});
+  nodes[1]->Pause();
+  for (uint64_t number = 1; number <= kUnreadableCount; ++number) {
+    GetStore().GetConditions().unreadable_names.insert(GetObjectName(number));
+    EXPECT_EQ(RecallAndRead(number, 1min), pb::UNAVAILABLE);
+  }
+  EXPECT_EQ(RecallAndRead(kUnreadableCount + 1), pb::OK);
+}
+
 TEST_F(SpoolTest, UnreadableVolumeIsNeitherConfirmedNorLost) {
   ArchiveAndStore({{1, 1000}});
   nodes[1]->Pause();
