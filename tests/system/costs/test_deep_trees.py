@@ -13,6 +13,7 @@ from support.timed_calls import time_calls
 from support.user_load import (
     assert_calls_succeed,
     assert_creates_succeed,
+    assert_shard_serves,
     call_as_user,
     create_home,
     create_nested_directories,
@@ -54,7 +55,7 @@ def test_creates_succeed_beside_the_expiry_of_a_deep_file(cluster, scratch):
     assert_creates_succeed(homes, 90)
 
 
-@pytest.mark.cluster_options(archive_quiet_time="10s")
+@pytest.mark.cluster_options(shards=1, archive_quiet_time="10s")
 @reproduces_open_bug("linked files below 32,000 directories of a --no-archive class block metadata threads repeatedly")
 def test_creates_succeed_beside_deep_files_that_are_not_archived(cluster, scratch):
     def create_files():
@@ -63,12 +64,11 @@ def test_creates_succeed_beside_deep_files_that_are_not_archived(cluster, scratc
             create_linked_file(bottom, str(index), 32)
         map_in_parallel(lambda index: write_file_at(bottom, str(index), b"x"), range(128), 128)
 
-    homes = create_directories(cluster.mounts[1], 8)
     apply_new_class(cluster, scratch, "--no-archive")
 
     call_as_user(OWNER, create_files)
 
-    assert_creates_succeed(homes, 75)
+    assert_shard_serves(cluster, 75)
 
 
 @reproduces_open_bug("moves of directories below 32,000 others hold the mount's rename lock, so other renames fail")

@@ -13,23 +13,11 @@ from support.errors import get_errno
 from support.manifest import format_manifest, run_import, write_volumes
 from support.marks import reproduces_open_bug, requires_root
 from support.timed_calls import time_calls
-from support.user_load import assert_creates_succeed, call_as_user, create_home, fork_as_user
+from support.user_load import assert_shard_serves, call_as_user, create_home, fork_as_user
 from support.users import OWNER, ROOT
 from support.waiting import map_in_parallel
 
 pytestmark = [requires_root, pytest.mark.load, pytest.mark.timeout(600), pytest.mark.cluster_options(shards=1)]
-
-MAX_ELECTION_COUNT = 5
-
-
-def count_elections(cluster):
-    return sum(log.count("shard 1: leading in term") for log in cluster.read_logs().values())
-
-
-def assert_shard_serves(cluster, seconds):
-    election_count = count_elections(cluster)
-    assert_creates_succeed([create_home(cluster.mounts[-1] / "home", ROOT)], seconds)
-    assert count_elections(cluster) - election_count <= MAX_ELECTION_COUNT
 
 
 @pytest.fixture
@@ -112,5 +100,5 @@ def test_shard_serves_beside_searches_of_large_undelete_records(cluster):
     executable = copy_executable(cluster, cluster.scratch_directory)
     call_as_user(OWNER, rename_directory)
 
-    with time_calls(cluster), fork_as_user(ROOT, map_in_parallel, search_records, range(128), 128):
+    with time_calls(cluster), fork_as_user(ROOT, map_in_parallel, search_records, range(256), 256):
         assert_shard_serves(cluster, 40)

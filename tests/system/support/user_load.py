@@ -13,6 +13,7 @@ from support.waiting import call_within, map_in_parallel
 
 # The bound of a call while at most one server is faulty.
 HEALTHY_CALL_TIMEOUT = 10
+MAX_ELECTION_COUNT = 5
 SEGMENT_COUNT = 32
 
 
@@ -76,6 +77,17 @@ def assert_creates_succeed(directories, seconds):
         os.mknod(directories[index % len(directories)] / f"probe-{index}")
 
     assert_calls_succeed(create_file, seconds)
+
+
+def assert_shard_serves(cluster, seconds):
+    """For a cluster with one shard. Creates on the last mount must succeed, and leaders must not change repeatedly."""
+
+    def count_elections():
+        return sum(log.count("shard 1: leading in term") for log in cluster.read_logs().values())
+
+    election_count = count_elections()
+    assert_creates_succeed([cluster.mounts[-1]], seconds)
+    assert count_elections() - election_count <= MAX_ELECTION_COUNT
 
 
 def create_nested_directories(parent, depth, name="d"):
