@@ -2,6 +2,7 @@
 
 import os
 import subprocess
+import time
 
 import pytest
 
@@ -67,10 +68,13 @@ def test_node_with_a_hung_data_directory_is_replaced(cluster):
     def has_all_chunks(node):
         return get_node_status(cluster, node.name)["chunk_count"] >= file_count
 
-    node, *other_nodes = cluster.list_processes("data")
+    # Equal disks get equal shares of the chunks.
+    node, *other_nodes = [move_to_ext4(cluster, node) for node in cluster.list_processes("data")]
     file_count = 40
+    # The mounts avoid a node for a moment after its restart.
+    time.sleep(5)
 
-    with freeze_disk(move_to_ext4(cluster, node)):
+    with freeze_disk(node):
         create_tree(cluster.mounts, "files", file_count, 4 * MIB)
 
         wait_until(lambda: all(map(has_all_chunks, other_nodes)), "three copies of each chunk", 70, 1)

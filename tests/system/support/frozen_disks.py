@@ -14,9 +14,9 @@ requires_ext4 = pytest.mark.skipif(not shutil.which("mkfs.ext4"), reason="needs 
 def move_to_ext4(cluster, node):
     """Restarts `node` on an ext4 image, which the cluster's teardown unmounts."""
     cluster.kill(node)
-    saved_directory = Path(node.data_dir).rename(cluster.scratch_directory / "saved")
+    saved_directory = Path(node.data_dir).rename(cluster.scratch_directory / f"saved-{node.name}")
     os.mkdir(node.data_dir)
-    image = cluster.scratch_directory / "image"
+    image = cluster.scratch_directory / f"image-{node.name}"
     subprocess.run(["mkfs.ext4", "-q", "-m0", "-d", saved_directory, image, "1G"], check=True)
     subprocess.run(["mount", "-o", "loop", image, node.data_dir], check=True)
     return cluster.start(node)

@@ -84,9 +84,8 @@ def test_service_stop_after_a_reload_stores_buffered_writes(cluster):
     with open_process(main_pid) as send_to_mount:
         stop_command = unit.get("ExecStop", "").lstrip("-").replace("/usr/bin/firn", f"{cluster.binary_directory}/firn")
         subprocess.run(stop_command.replace("%f", str(mount_point)), shell=True, env={"MAINPID": str(main_pid)})
-        send_to_mount(signal.SIGTERM)
-        if is_child_of_predecessor and unit["KillMode"] == "mixed":
-            send_to_mount(signal.SIGKILL)
+        # Its SIGKILL then follows its SIGTERM at once, and can arrive before the mount has run.
+        send_to_mount(signal.SIGKILL if is_child_of_predecessor and unit["KillMode"] == "mixed" else signal.SIGTERM)
     wait_until(lambda: has_exited(main_pid), "the exit of the mount")
 
     assert (cluster.mounts[0] / "file").read_bytes() == b"content"
