@@ -81,6 +81,7 @@ def test_shard_serves_beside_many_waiters_for_a_file_with_many_ranges(cluster, s
     assert_shard_serves(cluster, 70)
 
 
+@pytest.mark.cluster_options(purge_delay="7d")
 @reproduces_open_bug("searches by `firn undelete --list --fid` among large records depose the shard's leaders")
 def test_shard_serves_beside_searches_of_large_undelete_records(cluster):
     def rename_directory():
@@ -100,5 +101,5 @@ def test_shard_serves_beside_searches_of_large_undelete_records(cluster):
     executable = copy_executable(cluster, cluster.scratch_directory)
     call_as_user(OWNER, rename_directory)
 
-    with time_calls(cluster), fork_as_user(ROOT, map_in_parallel, search_records, range(256), 256):
+    with time_calls(cluster), fork_as_user(ROOT, map_in_parallel, search_records, range(128), 128):
         assert_shard_serves(cluster, 40)

@@ -6,6 +6,8 @@ from support.files import KIB, assert_same_bytes, write_file
 from support.marks import reproduces_open_bug
 from support.waiting import map_in_parallel
 
+pytestmark = pytest.mark.cluster_options(purge_delay="7d")
+
 
 def replace_archived_file(cluster, path, count):
     """Returns the FID and the content of the first generation."""
