@@ -45,6 +45,8 @@ Task<> Purger::Run(PurgeQueue queue) {
     while (context_.GetState().header().counters().pending_purges() > 0 && !context_.IsDisputed()) {
       Batch batch = ReadDueRecords(queue, cursor);
       if (!batch.command.has_finish_purges()) break;
+      const auto read_batch = [&] { ReadDueRecords(queue, cursor); };
+      co_await context_.ConfirmReads(read_batch);
       if (!(co_await Purge(std::move(batch.command))).ok()) break;
       cursor = std::move(batch.next_cursor);
     }
