@@ -43,7 +43,11 @@ What remains: a leader that loses a record while it runs can answer reads of it 
 | A pass that begins after the snapshot | Chosen. A damaged record is still there for the pass, unless an entry has replaced it, and then that entry's outcome is compared |
 
 The pass stays 32 MiB behind the copy, and so has a backup's rate limit. My first version counted every answering voter as able to compare. The random-fault test then hung in seed 23: a restarted voter becomes current only
-through the very follower that waits for the checkpoint, so no check could commit. If too few voters can compare, a verified leader now sends the checkpoint. An unverified one does so only if no voter is silent, or after `force-election`.
+through the very follower that waits for the checkpoint, so no check could commit. The second version let only a verified leader send the checkpoint beside a silent voter.
+An independent model-written test showed that this stopped a shard with two of three nodes up, after a restart, a pause and a kill.
+
+Now the checkpoint is sent whenever too few voters can compare, and the sender stores that node's id. Until a pass confirms the sender without that copy, it counts the copy only in place of a silent voter. If a voter
+differs, the sender is disputed and withholds its digest, so the others lack a majority too. That needs no new field in a message.
 
 ## Cost
 

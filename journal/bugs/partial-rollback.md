@@ -51,10 +51,13 @@ That is so, but the storage nodes are not. They witness the position, and it can
 | Send each directory's new permissions to the witnesses | Not built. A position would have no bound, and a move depends on a path that the shard does not know |
 | The position counts the changes that may close a directory, and lists the last 32 directories. Chosen | The difference of the counts tells exactly how many were lost |
 
-**Fix.** `firn accept-history` takes the bits for the group and for others from each listed directory, and gives one to root whose owner may have changed. If more changes were lost than any witness lists,
+**Fix.** `firn accept-history` takes the bits for the group and for others from each listed directory, and gives one to root that was moved or has changed its owner. If more changes were lost than any witness lists,
 it closes the root directory instead of guessing. The report names each as `closed`.
 
 **Cost.** Up to 256 bytes in the shard's header. A directory that was only moved between public parents is closed too. It covers the changes from feature level 10 on.
+
+An independent model-written test of this fix found three changes that its first version missed: a `chown` of a public directory before its `chmod`, a move that shuts out the
+owner, and the removal of only the read bits.
 
 **What remains.** A change without a witness, and a shard that has served on the old disks and closed directories of its own before it halted, which hides as many of the lost changes.
 

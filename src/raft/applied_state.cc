@@ -12,6 +12,7 @@ using namespace std::string_view_literals;
 constexpr std::string_view kPositionKey = "\0position"sv;
 constexpr std::string_view kMembershipKey = "\0membership"sv;
 constexpr std::string_view kDisputeKey = "\0dispute"sv;
+constexpr std::string_view kCopiesKey = "\0copies"sv;
 constexpr uint8_t kFormatVersion = 1;
 constexpr size_t kPositionSize = 2 * sizeof(uint64_t);
 
@@ -55,6 +56,21 @@ std::optional<pb::DisputeRecord> LoadDispute(const KeyValueReader& store) {
 void StoreDispute(KeyValueStore& store, const std::optional<pb::DisputeRecord>& dispute) {
   WriteBatch batch;
   dispute ? batch.Put(std::string(kDisputeKey), dispute->SerializeAsString()) : batch.Delete(std::string(kDisputeKey));
+  store.Write(batch);
+}
+
+std::set<NodeId> LoadUnconfirmedCopies(const KeyValueReader& store) {
+  const std::string value = store.Get(kCopiesKey).value_or("");
+  std::set<NodeId> nodes;
+  for (std::string_view input = value; !input.empty();) nodes.insert(ConsumeBigEndian<NodeId>(input));
+  return nodes;
+}
+
+void StoreUnconfirmedCopies(KeyValueStore& store, const std::set<NodeId>& nodes) {
+  std::string value;
+  for (const NodeId node : nodes) AppendBigEndian(value, node);
+  WriteBatch batch;
+  nodes.empty() ? batch.Delete(std::string(kCopiesKey)) : batch.Put(std::string(kCopiesKey), std::move(value));
   store.Write(batch);
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string_view>
 
 #include "io/key_value_store.h"
@@ -21,6 +22,10 @@ void PutMembership(WriteBatch& batch, const pb::Membership& membership);
 // Absent unless the replica is disputed. See StateChecker.
 std::optional<pb::DisputeRecord> LoadDispute(const KeyValueReader& store);
 void StoreDispute(KeyValueStore& store, const std::optional<pb::DisputeRecord>& dispute);
+
+// See StateChecker::RecordUnconfirmedCopy.
+std::set<NodeId> LoadUnconfirmedCopies(const KeyValueReader& store);
+void StoreUnconfirmedCopies(KeyValueStore& store, const std::set<NodeId>& nodes);
 
 // Deletes the state machine's keys, and marks the store as invalid until the next PutAppliedPosition.
 void ClearForCheckpoint(KeyValueStore& store);

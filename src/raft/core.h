@@ -122,12 +122,8 @@ class Core {
   bool IsCheckpointUrgent(const pb::CheckpointHeader& header) const;
   void EndCheckpoint(NodeId follower, const pb::CheckpointHeader& header);
 
-  // Of the other voters, on the leader.
-  struct VoterCounts {
-    size_t with_state = 0;  // They answer, and can help to commit without a checkpoint.
-    size_t silent = 0;
-  };
-  VoterCounts CountVoters(TimePoint now) const;
+  // On the leader, whether a majority answers and can commit without a checkpoint.
+  bool CanCompareStates(TimePoint now) const;
 
   // Checkpoints, on the follower. After kBegin the store is invalid until CompleteInstallation.
   CheckpointAction ReceiveCheckpoint(const pb::CheckpointHeader& header);

@@ -23,7 +23,6 @@ constexpr uint64_t kPageDivisor = 256;
 
 constexpr Duration kCorruptCheckpointDelay = 5s;
 constexpr Duration kVerificationPollInterval = 10ms;
-// The checks may need the very checkpoint that waits for them, as when another voter's disk is full.
 constexpr Duration kVerificationStallTimeout = 10s;
 
 }  // namespace
@@ -133,7 +132,6 @@ Status ReplicaDriver::ForceElection(const pb::ForceElectionRequest& request) {
                fmt::join(lost_voters, ", "));
   ReclaimAppends();
   ScheduleFlush();
-  was_election_forced_ = true;
   if (request.are_removed()) return core_->DropRemovedVoters(lost_voters, GetNow());
   return core_->ForceElection(std::move(lost_voters), GetNow());
 }
@@ -390,17 +388,19 @@ Task<bool> ReplicaDriver::ConfirmCheckpoint(NodeId follower, pb::CheckpointHeade
   std::string cursor;
   for (TimePoint progress_time = GetNow(); core_->IsCheckpointActive(follower, header, GetNow());
        co_await Sleep(kVerificationPollInterval)) {
-    if (checker_.IsDisputed()) co_return checker_.MayCopyTo(follower);
+    if (!checker_.MayCopyTo(follower)) co_return false;
+    if (checker_.IsDisputed()) {
+      checker_.ForgetUnconfirmedCopies();
+      co_return true;
+    }
     if (verification->is_complete) co_return true;
     if (cursor != verification->cursor) {
       cursor = verification->cursor;
       progress_time = GetNow();
     }
-    const Core::VoterCounts counts = core_->CountVoters(GetNow());
-    const bool can_compare = std::cmp_greater_equal(counts.with_state, core_->GetMembership().voters_size() / 2);
-    // An earlier pass must do if no majority has a state. Without one, a silent voter may have the right state.
-    if (IsVerified() ? !can_compare || GetNow() - progress_time > kVerificationStallTimeout
-                     : !can_compare && (counts.silent == 0 || was_election_forced_)) {
+    // The checks may need the very checkpoint that waits for them.
+    if (!core_->CanCompareStates(GetNow()) || GetNow() - progress_time > kVerificationStallTimeout) {
+      co_await checker_.RecordUnconfirmedCopy(follower);
       co_return true;
     }
   }
@@ -412,6 +412,7 @@ void ReplicaDriver::HandleInstalledCheckpoint() {
   if (syncing_index_) syncing_index_ = applied_index_;
   spdlog::info("shard {}: installed a checkpoint at index {}", options_.group, applied_index_);
   options_.state_machine->Reload();
+  checker_.ForgetUnconfirmedCopies();
   outcomes_.Reset(applied_index_, options_.state_machine->GetOutcomeHash());
   ScheduleFlush();
 }

@@ -92,7 +92,6 @@ class ReplicaDriver final : public Replica, private WriteAheadLog::Listener {
   std::optional<uint64_t> syncing_index_;
   uint64_t leading_term_ = 0;  // Between StartLeading and StopLeading; otherwise 0.
   uint64_t elected_term_ = 0;  // While the core leads; otherwise 0.
-  bool was_election_forced_ = false;
   bool was_current_ = false;
   bool is_flush_scheduled_ = false;
   WriteBatch batch_;

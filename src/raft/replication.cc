@@ -1,5 +1,6 @@
 // How the leader brings one follower up to date: probing, pipelining with flow control, and checkpoints.
 #include <algorithm>
+#include <utility>
 
 #include "raft/core.h"
 
@@ -149,18 +150,13 @@ bool Core::IsCheckpointActive(NodeId follower, const pb::CheckpointHeader& heade
          now < found->second.contact_time + 5 * kQuorumTimeout;
 }
 
-Core::VoterCounts Core::CountVoters(TimePoint now) const {
-  VoterCounts counts;
-  for (const auto& [node, peer] : peers_) {
-    if (!IsVoter(node)) continue;
-    if (peer.contact_time + kQuorumTimeout <= now) {
-      ++counts.silent;
-    } else if ((peer.is_current || peer.is_confirmed) &&
-               (peer.mode == Peer::Mode::kProbe || peer.mode == Peer::Mode::kReplicate)) {
-      ++counts.with_state;
-    }
-  }
-  return counts;
+bool Core::CanCompareStates(TimePoint now) const {
+  const auto has_state = [&](const auto& item) {
+    const Peer& peer = item.second;
+    return IsVoter(item.first) && peer.contact_time + kQuorumTimeout > now && (peer.is_current || peer.is_confirmed) &&
+           (peer.mode == Peer::Mode::kProbe || peer.mode == Peer::Mode::kReplicate);
+  };
+  return std::cmp_greater_equal(std::ranges::count_if(peers_, has_state) + 1, GetMajority());
 }
 
 void Core::EndCheckpoint(NodeId follower, const pb::CheckpointHeader& header) {

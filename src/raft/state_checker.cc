@@ -31,6 +31,8 @@ constexpr Duration kCallTimeout = 1s;
 constexpr Duration kDigestTimeout = 20s;  // For a voter that lags, or has a slow disk.
 constexpr Duration kMinPollInterval = 10ms;
 constexpr Duration kMaxPollInterval = 500ms;
+// Long enough to fetch the caller's digest first. The caller may withhold its own in turn.
+constexpr Duration kMaxWithholdingDuration = kMaxPollInterval + 2 * kCallTimeout;
 // After a step that no majority has confirmed.
 constexpr Duration kRetryDelay = 200ms;
 constexpr Duration kDisputedRetryDelay = 2s;
@@ -84,7 +86,8 @@ StateChecker::StateChecker(const Environment& environment, Network& network, con
       state_machine_(*options.state_machine),
       replica_(replica),
       propose_(std::move(propose)),
-      dispute_(LoadDispute(store_)) {
+      dispute_(LoadDispute(store_)),
+      unconfirmed_copies_(LoadUnconfirmedCopies(store_)) {
   own_verification_->is_complete = config_.meta_scrub_interval == 0s && !dispute_;
   tasks_.Spawn(RequestPasses());
 }
@@ -108,6 +111,22 @@ std::shared_ptr<Verification> StateChecker::StartVerification() {
 void StateChecker::RequestCheck() {
   is_check_requested_ = true;
   work_added_.NotifyAll();
+}
+
+Task<> StateChecker::RecordUnconfirmedCopy(NodeId node) {
+  unconfirmed_copies_.insert(node);
+  verification_without_copies_ = {.start_index = replica_.GetAppliedIndex()};
+  StoreUnconfirmedCopies(store_, unconfirmed_copies_);
+  return SyncStore(store_);
+}
+
+void StateChecker::ForgetUnconfirmedCopies() {
+  if (!std::exchange(unconfirmed_copies_, {}).empty()) StoreUnconfirmedCopies(store_, {});
+}
+
+StateChecker::Digests StateChecker::RemoveCopies(Digests digests) const {
+  for (const NodeId node : unconfirmed_copies_) digests.erase(node);
+  return digests;
 }
 
 Task<> StateChecker::RunPasses() {
@@ -190,7 +209,11 @@ Result<pb::StateDigest> StateChecker::HandleRequest(NodeId caller, const pb::Sta
     return pb::StateDigest();
   }
   if (const std::shared_ptr<Check> check = FindCheck(request.check_id())) {
-    if (check->digest) return *check->digest;
+    bool is_released = !check->is_withheld || check->agreeing_nodes.contains(caller);
+    if (!is_released && !check->has_ended)
+      is_released =
+          GetNow() >= check->release_times.try_emplace(caller, GetNow() + kMaxWithholdingDuration).first->second;
+    if (check->digest && is_released) return *check->digest;
     return check->has_ended ? pb::NOT_FOUND : pb::BUSY;
   }
   // A replica that needs a checkpoint must not delay the checks for which that checkpoint waits.
@@ -230,19 +253,28 @@ Task<> StateChecker::RunCheck(uint64_t index, pb::StateCheck entry, std::shared_
   digest.set_is_unreadable(!status.ok());
   digest.set_hash(status.ok() ? range->hash : 0);
   check->digest = digest;
+  check->is_withheld = !unconfirmed_copies_.empty();
 
   pb::StateDigestRequest request;
   request.set_group(group_);
   request.set_index(index);
   request.set_check_id(entry.id());
-  const Digests digests = co_await CollectDigests(request, membership, digest);
+  Digests digests = co_await CollectDigests(request, membership, digest);
   if (is_diverged_) co_return;
+  Digests original_digests = RemoveCopies(digests);
+  const bool needs_copies = FindMajorityDigest(original_digests, membership.voters_size()) == nullptr;
+  check->is_withheld &= needs_copies;
+  // A copy stands in for a silent voter, but decides nothing in this replica's favor against one that differs.
+  const bool is_contradicted = IsDisputed() || CountEqual(original_digests, digest) < original_digests.size();
+  if (is_contradicted && CountEqual(digests, digest) > CountEqual(original_digests, digest))
+    digests = std::move(original_digests);
   const pb::StateDigest* majority_digest = FindMajorityDigest(digests, membership.voters_size());
   if (majority_digest == nullptr) {
     RecordDispute(digest, digests);
   } else if (AreEqual(*majority_digest, digest)) {
     check->is_confirmed = true;
-    RecordConfirmation(index, entry.begin_key(), *range);
+    for (const auto& [node, other_digest] : digests) check->agreeing_nodes.insert(node);
+    RecordConfirmation(index, entry.begin_key(), *range, needs_copies);
   } else {
     spdlog::error("shard {}: this replica differs from a majority at index {}, and is rebuilt", group_, index);
     is_diverged_ = true;
@@ -258,7 +290,7 @@ Task<StateChecker::Digests> StateChecker::CollectDigests(pb::StateDigestRequest 
   for (const NodeId voter : membership.voters()) {
     if (voter != node_) calls.Spawn(FetchDigest(voter, request, digests));
   }
-  while (calls.GetTaskCount() > 0 && FindMajorityDigest(digests, membership.voters_size()) == nullptr)
+  while (calls.GetTaskCount() > 0 && FindMajorityDigest(RemoveCopies(digests), membership.voters_size()) == nullptr)
     co_await calls.WaitUntilAtMost(calls.GetTaskCount() - 1);
   co_return digests;
 }
@@ -274,7 +306,8 @@ Task<> StateChecker::FetchDigest(NodeId node, pb::StateDigestRequest request, Di
   if (digest.ok()) digests[node] = *digest;
 }
 
-void StateChecker::RecordConfirmation(uint64_t index, const std::string& begin_key, const Range& range) {
+void StateChecker::RecordConfirmation(uint64_t index, const std::string& begin_key, const Range& range,
+                                      bool needs_copies) {
   const std::string& end_key = range.end_key;
   cursor_ = end_key;
   if (end_key.empty()) ++pass_count_;
@@ -287,6 +320,8 @@ void StateChecker::RecordConfirmation(uint64_t index, const std::string& begin_k
     verification.is_complete |= end_key.empty();
   };
   advance(*own_verification_);
+  if (!needs_copies) advance(verification_without_copies_);
+  if (verification_without_copies_.is_complete) ForgetUnconfirmedCopies();
   for (const auto& [node, verification] : verifications_by_node_) advance(*verification);
   for (const auto& awaited : awaited_verifications_) {
     if (const std::shared_ptr<Verification> verification = awaited.lock()) advance(*verification);

@@ -37,6 +37,12 @@ class StateChecker {
   // On the leader, has the next range checked now, so that a replica with another outcome hash gets its verdict.
   void RequestCheck();
 
+  // For a checkpoint that no pass has confirmed. Until one does without `node`, the two replicas together outvote
+  // nobody: this one disputes a voter that differs, and withholds its digest from it.
+  Task<> RecordUnconfirmedCopy(NodeId node);
+  // After the operator has chosen this state, or a checkpoint has replaced it.
+  void ForgetUnconfirmedCopies();
+
   // The store must hold the state at `index`, the entry with `check`.
   void HandleEntry(uint64_t index, const pb::StateCheck& check);
 
@@ -59,6 +65,10 @@ class StateChecker {
     std::optional<pb::StateDigest> digest;  // Once it is computed.
     bool has_ended = false;
     bool is_confirmed = false;
+    // While the digest is withheld: until when for each caller, and after the end, who gets it.
+    bool is_withheld = false;
+    std::map<NodeId, TimePoint> release_times;
+    std::set<NodeId> agreeing_nodes;
   };
   using Digests = std::map<NodeId, pb::StateDigest>;
 
@@ -71,10 +81,11 @@ class StateChecker {
 
   std::shared_ptr<Check> FindCheck(uint64_t id) const;
   Task<> RunCheck(uint64_t index, pb::StateCheck entry, std::shared_ptr<Check> check);
-  // Returns once a majority has one digest, or no further voter will answer.
+  // Returns once a majority without unconfirmed copies has one digest, or no further voter will answer.
   Task<Digests> CollectDigests(pb::StateDigestRequest request, pb::Membership membership, pb::StateDigest own_digest);
   Task<> FetchDigest(NodeId node, pb::StateDigestRequest request, Digests& digests);
-  void RecordConfirmation(uint64_t index, const std::string& begin_key, const Range& range);
+  Digests RemoveCopies(Digests digests) const;
+  void RecordConfirmation(uint64_t index, const std::string& begin_key, const Range& range, bool needs_copies);
   void RecordDispute(const pb::StateDigest& own_digest, const Digests& digests);
 
   const ClusterConfig& config_;
@@ -92,6 +103,8 @@ class StateChecker {
   const std::shared_ptr<Verification> own_verification_ = std::make_shared<Verification>();
   std::optional<pb::DisputeRecord> dispute_;
   std::set<NodeId> intact_voters_;
+  std::set<NodeId> unconfirmed_copies_;
+  Verification verification_without_copies_;
   bool is_diverged_ = false;
   uint64_t scrubbed_bytes_ = 0;
   uint64_t pass_count_ = 0;

@@ -125,7 +125,7 @@ void CloseDirectory(ShardState& state, uint64_t restricted_directory) {
   finding = state.GetRecord<pb::RecoveryFinding>(MakeFindingKey(attributes.fid())).value_or(finding);
   // With an ACL the group bits are its mask, so a chmod brings the named entries back.
   attributes.set_mode(attributes.mode() & ~(S_IRWXG | S_IRWXO));
-  if (MayHaveNewOwner(restricted_directory) && attributes.uid() != 0) {
+  if (MayHaveExcludedOwner(restricted_directory) && attributes.uid() != 0) {
     attributes.set_uid(0);
     finding.set_is_given_to_root(true);
   }

@@ -14,26 +14,32 @@ namespace {
 // Each is in every write of the header.
 constexpr int kMaxListedDirectoryCount = 32;
 
-bool MayExcludeUsers(const pb::Attributes& before, const pb::Attributes& after) {
-  // The new parent's path is on other shards.
-  if (before.parent() != after.parent()) return true;
-  return !IsSearchableByEveryone(after) &&
-         ((before.mode() & ~after.mode() & kSearchBits) != 0 || before.uid() != after.uid() ||
-          before.gid() != after.gid() || before.access_acl() != after.access_acl());
+constexpr uint32_t kListingBits = kSearchBits | S_IRUSR | S_IRGRP | S_IROTH;
+
+// The new parent's path is on other shards, and a later change can close the directory to its former owner.
+bool MayExcludeOwner(const pb::Attributes& before, const pb::Attributes& after) {
+  return before.parent() != after.parent() || before.uid() != after.uid();
+}
+
+bool MayExcludeOthers(const pb::Attributes& before, const pb::Attributes& after) {
+  const bool is_public = (after.mode() & kListingBits) == kListingBits && after.access_acl().empty();
+  return !is_public && ((before.mode() & ~after.mode() & kListingBits) != 0 || before.gid() != after.gid() ||
+                        before.access_acl() != after.access_acl());
 }
 
 }  // namespace
 
 void RecordRestriction(ShardState& state, const pb::Attributes& before, const pb::Attributes& after) {
   if (!S_ISDIR(after.mode()) || after.is_partition() || !state.header().has_history() ||
-      !rules::kRestrictionsAreWitnessed.AppliesTo(state.entry_version()) || !MayExcludeUsers(before, after)) {
+      !rules::kRestrictionsAreWitnessed.AppliesTo(state.entry_version()) ||
+      !(MayExcludeOwner(before, after) || MayExcludeOthers(before, after))) {
     return;
   }
   pb::HistoryPosition& position = *state.mutable_header().mutable_history()->mutable_position();
   position.set_restriction_count(position.restriction_count() + 1);
   auto& directories = *position.mutable_restricted_directories();
   if (directories.size() == kMaxListedDirectoryCount) directories.erase(directories.begin());
-  directories.Add(after.fid() | (before.uid() != after.uid() ? kNewOwnerBit : 0));
+  directories.Add(after.fid() | (MayExcludeOwner(before, after) ? kExcludedOwnerBit : 0));
 }
 
 void FindLostRestrictions(const ShardState& state, pb::RecoveryState& recovery) {

@@ -8,10 +8,10 @@
 namespace firn::meta {
 
 // In an element of a list of restricted directories, whose other bits are the FID.
-inline constexpr uint64_t kNewOwnerBit = uint64_t{1} << 63;
+inline constexpr uint64_t kExcludedOwnerBit = uint64_t{1} << 63;
 
-inline Fid GetRestrictedFid(uint64_t element) { return element & ~kNewOwnerBit; }
-inline bool MayHaveNewOwner(uint64_t element) { return (element & kNewOwnerBit) != 0; }
+inline Fid GetRestrictedFid(uint64_t element) { return element & ~kExcludedOwnerBit; }
+inline bool MayHaveExcludedOwner(uint64_t element) { return (element & kExcludedOwnerBit) != 0; }
 
 // For ShardState. Counts the change of a directory from `before` to `after` if it may keep a user out.
 void RecordRestriction(ShardState& state, const pb::Attributes& before, const pb::Attributes& after);

@@ -117,15 +117,14 @@ def create_public_file_below(cluster, directory):
     return path
 
 
-@pytest.mark.parametrize("change", ["chmod", "move", "chown"])
+@pytest.mark.parametrize("change", ["chmod", "unlistable", "move", "chown"])
 def test_directory_whose_restriction_is_rolled_back_is_closed(cluster, change):
     _, second = create_directory_on_each_shard(cluster)
     directory = create_directory_on_shard(second, 2)
     private_directory = create_directory_on_shard(cluster.mounts[0], 2)
     private_directory.chmod(0o700)
-    if change == "chown":
+    if change in ("move", "chown"):
         os.chown(directory, OTHER_USER.uid, 0)
-        directory.chmod(0o700)
     path = create_public_file_below(cluster, directory)
 
     def restrict_and_write():
@@ -134,8 +133,9 @@ def test_directory_whose_restriction_is_rolled_back_is_closed(cluster, change):
             new_directory = directory.rename(private_directory / "moved")
         elif change == "chown":
             os.chown(directory, 0, 0)
+            directory.chmod(0o700)
         else:
-            directory.chmod(0o750)
+            directory.chmod(0o711 if change == "unlistable" else 0o750)
         (new_directory / path.relative_to(directory)).write_text("secret")
 
     assert roll_back_second_shard(cluster, restrict_and_write) == [("closed", directory)]

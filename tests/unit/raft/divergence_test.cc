@@ -119,6 +119,36 @@ TEST(DivergenceTest, StateThatOnlyTheLeaderHasIsNotCopiedAndTheDisputeSurvivesRe
   }
 }
 
+TEST(DivergenceTest, CheckpointBesideASilentVoterRestoresTheServiceAndOutvotesNobody) {
+  for (uint64_t seed = 1; seed <= kSeedCount; ++seed) {
+    VerifiedCluster cluster(seed);
+    const bool is_leader_damaged = seed % 2 == 0;
+    cluster.GetNode(3).Pause();
+    cluster.GetWorld().RunFor(2s);
+    ASSERT_TRUE(cluster.Commit(kGroup, 2000));
+    cluster.GetWorld().RunFor(1s);
+    if (is_leader_damaged) cluster.DamageStore(1, kGroup, /*changes_outcomes=*/false);
+    cluster.GetNode(2).Crash();
+    cluster.GetNode(3).Resume();
+
+    ASSERT_TRUE(cluster.Acknowledge(5s)) << "seed " << seed << "\n" << cluster.DescribeReplicas();
+    ASSERT_EQ(cluster.GetHistory(kGroup).checkpoint_count, 1);
+
+    cluster.GetNode(2).Start();
+    cluster.GetWorld().RunFor(30s);
+    for (const NodeId node : {1, 2, 3}) {
+      ASSERT_FALSE(cluster.GetStatus(node, kGroup).is_diverged()) << "seed " << seed;
+      ASSERT_EQ(cluster.GetStatus(node, kGroup).is_disputed(), is_leader_damaged)
+          << "seed " << seed << ", node " << node;
+    }
+    if (is_leader_damaged) continue;
+    // The pass with node 2 has given the copy its vote.
+    cluster.DamageStore(2, kGroup, /*changes_outcomes=*/true);
+    ASSERT_TRUE(cluster.Acknowledge(5s));
+    EXPECT_TRUE(cluster.WaitUntilDiverged(2)) << "seed " << seed;
+  }
+}
+
 TEST(DivergenceTest, RestartedReplicaGetsNoLeadershipBeforeItsStoreIsConfirmed) {
   VerifiedCluster cluster(1);
   cluster.GetNode(2).Restart();
