@@ -30,6 +30,9 @@ A read that a majority confirms costs a commit, which would make a `stat` about 
 gets no leadership for balance, and its pass now runs at a third of the time instead of one step in 10 s. That leaves a cold start, and a failover to a node that has just restarted.
 On any leader, the reads behind a verdict of garbage and behind an archive's layout are confirmed.
 
+A disputed leader at first confirmed nothing, and an independent model-written test got `ENODATA` from it for an attribute that its only follower had. It now confirms users' reads. Without a majority for
+the record, the shard then stops until the operator chooses a replica.
+
 I first meant to let the quarantine wait for a whole pass. That says nothing about damage after the pass, and does not help an archive.
 
 What remains: a leader that loses a record while it runs can answer reads of it wrongly, until an entry or a check meets it.

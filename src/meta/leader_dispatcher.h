@@ -23,6 +23,7 @@ class LeaderDispatcher {
     Target* target;
     TaskScope* term_tasks;
     ReadConfirmer* read_confirmer = nullptr;      // If set, it may delay the reply.
+    bool is_user_read = false;                    // See ReadConfirmer::BeginUserRead.
     const ShardState* witnessed_state = nullptr;  // If set, the response carries its position.
   };
   // Fails with NOT_LEADER if this node does not lead the shard `context.reactor_key`.
@@ -58,7 +59,10 @@ class LeaderDispatcher {
       if (future.IsReady()) return;
       future.Set(Status(pb::TIMED_OUT, "the leader's term ended during the request", ShardRouter::kTermEnded));
     };
+    // Only the end of the term cancels the handler, and that destroys the confirmer too.
+    if (route.is_user_read) route.read_confirmer->BeginUserRead();
     Result<Response> response = co_await std::invoke(handler, *route.target, context, request);
+    if (route.is_user_read) route.read_confirmer->EndUserRead();
     if (route.witnessed_state != nullptr && response.ok())
       AppendPosition(route.witnessed_state->header().history().position(), *response);
     if (route.read_confirmer != nullptr && route.read_confirmer->MustDelayReplies())

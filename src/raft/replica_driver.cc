@@ -373,7 +373,7 @@ Task<> ReplicaDriver::RunCheckpointTransfer(NodeId follower, pb::CheckpointHeade
   if (!status.ok()) {
     spdlog::error("this node's store is corrupt, so node {} gets no checkpoint from it: {}", follower,
                   status.message());
-    for (const NodeId voter : GetMembership().voters()) {
+    for (const NodeId voter : core_->GetMembership().voters()) {
       if (voter != follower && Resign(voter).ok()) break;
     }
     co_await Sleep(kCorruptCheckpointDelay);

@@ -115,7 +115,7 @@ void StateChecker::RequestCheck() {
 
 Task<> StateChecker::RecordUnconfirmedCopy(NodeId node) {
   unconfirmed_copies_.insert(node);
-  verification_without_copies_ = {.start_index = replica_.GetAppliedIndex()};
+  *verification_without_copies_ = {.start_index = replica_.GetAppliedIndex()};
   StoreUnconfirmedCopies(store_, unconfirmed_copies_);
   return SyncStore(store_);
 }
@@ -136,9 +136,10 @@ Task<> StateChecker::RunPasses() {
     const std::shared_ptr<Verification> verification = SelectVerification();
     const bool is_check_requested = std::exchange(is_check_requested_, false);
     if (!verification && !is_check_requested && GetNow() < regular_step_time) {
-      co_await work_added_.Wait(awaited_verifications_.empty()
-                                    ? regular_step_time
-                                    : std::min(regular_step_time, GetNow() + kMinPollInterval));
+      TimePoint deadline = regular_step_time;
+      if (!awaited_verifications_.empty()) deadline = std::min(deadline, GetNow() + kMinPollInterval);
+      if (!unconfirmed_copies_.empty()) deadline = std::min(deadline, GetNow() + kMaxPollInterval);
+      co_await work_added_.Wait(deadline);
       continue;
     }
     const TimePoint start_time = GetNow();
@@ -163,6 +164,12 @@ std::shared_ptr<Verification> StateChecker::SelectVerification() {
   std::erase_if(verifications_by_node_, [](const auto& entry) { return entry.second->is_complete; });
   std::vector<std::shared_ptr<Verification>> candidates;
   if (!IsVerified()) candidates.push_back(own_verification_);
+  if (!unconfirmed_copies_.empty() && replica_.AreAllVotersCurrent()) {
+    const pb::Membership membership = replica_.GetMembership();
+    const auto is_original = [this](NodeId voter) { return !unconfirmed_copies_.contains(voter); };
+    if (std::ranges::count_if(membership.voters(), is_original) > membership.voters_size() / 2)
+      candidates.push_back(verification_without_copies_);
+  }
   for (const auto& awaited : awaited_verifications_) {
     const std::shared_ptr<Verification> verification = awaited.lock();
     if (verification->has_copy_ended || verification->copied_bytes >= verification->confirmed_bytes + kCopyLeadBytes)
@@ -320,8 +327,8 @@ void StateChecker::RecordConfirmation(uint64_t index, const std::string& begin_k
     verification.is_complete |= end_key.empty();
   };
   advance(*own_verification_);
-  if (!needs_copies) advance(verification_without_copies_);
-  if (verification_without_copies_.is_complete) ForgetUnconfirmedCopies();
+  if (!needs_copies) advance(*verification_without_copies_);
+  if (verification_without_copies_->is_complete) ForgetUnconfirmedCopies();
   for (const auto& [node, verification] : verifications_by_node_) advance(*verification);
   for (const auto& awaited : awaited_verifications_) {
     if (const std::shared_ptr<Verification> verification = awaited.lock()) advance(*verification);

@@ -104,7 +104,7 @@ class StateChecker {
   std::optional<pb::DisputeRecord> dispute_;
   std::set<NodeId> intact_voters_;
   std::set<NodeId> unconfirmed_copies_;
-  Verification verification_without_copies_;
+  const std::shared_ptr<Verification> verification_without_copies_ = std::make_shared<Verification>();
   bool is_diverged_ = false;
   uint64_t scrubbed_bytes_ = 0;
   uint64_t pass_count_ = 0;

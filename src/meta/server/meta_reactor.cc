@@ -112,6 +112,7 @@ LeaderDispatcher<Component> MetaReactor::MakeDispatcher(Selector get_component) 
             // A cold start must hear of the witnesses whatever the store holds.
             if constexpr (!std::is_same_v<Component, HistoryService>)
               route.read_confirmer = &(*leader)->core.GetReadConfirmer();
+            route.is_user_read = kIsOneOf<Component, ReadService, QueryService>;
             if (!kNeedsNoTrailer<Component> && context.role == kClientRole &&
                 GetFeatureLevel(router_.GetMap()) >= kFormat5Level)
               route.witnessed_state = &(*leader)->core.GetState();

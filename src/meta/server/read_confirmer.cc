@@ -9,6 +9,11 @@ ReadConfirmer::ReadConfirmer(LeaderContext& context, const ShardState& state, co
   if (!replica_.IsVerified()) state_.SetReadRecorder(this);
 }
 
+void ReadConfirmer::BeginUserRead() {
+  ++user_read_count_;
+  if (!replica_.IsVerified()) state_.SetReadRecorder(this);
+}
+
 void ReadConfirmer::RecordRead(std::string_view begin, std::string_view end) {
   // Below kFormat5Level no outcomes are compared.
   if (state_.outcome_hash() == 0) return;

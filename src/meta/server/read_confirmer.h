@@ -18,22 +18,27 @@ class ReadConfirmer final : private ShardState::ReadRecorder {
   ReadConfirmer(LeaderContext& context, const ShardState& state, const raft::Replica& replica);
   ~ReadConfirmer() override { state_.SetReadRecorder(nullptr); }
 
+  // Around a request that reads for a user. Only those are confirmed during a dispute, because a difference then stops
+  // the shard, and the inventories of the storage nodes would always find it.
+  void BeginUserRead();
+  void EndUserRead() { --user_read_count_; }
+
   // If true, a reply must wait for WaitForConfirmation.
-  bool MustDelayReplies() const { return !unconfirmed_numbers_.empty() && ConfirmsAllReads(); }
+  bool MustDelayReplies() const { return !unconfirmed_numbers_.empty() && !replica_.IsVerified(); }
   // For all reads that have been recorded so far.
   Task<> WaitForConfirmation();
   // See LeaderContext::ConfirmReads.
   Task<> ConfirmReads(FunctionRef<void()> read);
 
  private:
-  // A disputed shard has no majority to ask.
-  bool ConfirmsAllReads() const { return !replica_.IsVerified() && !replica_.IsDisputed(); }
+  bool ConfirmsAllReads() const { return !replica_.IsVerified() && (!replica_.IsDisputed() || user_read_count_ > 0); }
   void RecordRead(std::string_view begin, std::string_view end) override;
   Task<> CompareRecords(uint64_t number);
 
   LeaderContext& context_;
   const ShardState& state_;
   const raft::Replica& replica_;
+  int user_read_count_ = 0;
   bool is_in_confirmed_read_ = false;
   std::set<std::pair<std::string, std::string>> ranges_;  // Not yet proposed.
   // The reads of one turn of the event loop share an entry. Such entries are numbered.

@@ -42,6 +42,14 @@ class DivergedLeaderTest : public HsmClusterTest {
     ASSERT_LT(store.GetEntries().size(), record_count);
   }
 
+  void WipeLastNode() {
+    world.RunFor(5s);
+    meta_nodes.back()->Crash();
+    meta_nodes.back()->GetDisk().Wipe();
+    meta_nodes.back()->Start();
+    world.RunFor(10s);
+  }
+
   void ReplaceClient() {
     world.Run(client->Shutdown());
     client = std::make_unique<Client>(world.GetNetwork(), config);
@@ -102,6 +110,33 @@ TEST_F(DivergedLeaderTest, ChunkOfALostFileIsNotDestroyed) {
   ExpectOnlyFormerLeaderIsRebuilt();
   ReplaceClient();
   ExpectOriginalContent({file}, kFileSize);
+}
+
+TEST_F(DivergedLeaderTest, DisputedLeaderDeniesNoAttributeThatItsFollowerHas) {
+  StartCluster();
+  AddFile("kept");
+  pb::SetXattr change;
+  change.set_fid(AddFile("lost").fid());
+  change.set_name("user.origin");
+  change.set_value("run 17");
+  ASSERT_TRUE(world.Run(client->SetXattr(caller, change)).ok());
+  DeleteRecords(MakeKey(Table::kXattrs));
+  WipeLastNode();
+  ReplaceClient();
+
+  EXPECT_TRUE(world.Run(client->Lookup(caller, kRootFid, "kept")).ok());
+  EXPECT_EQ(world.Run(client->GetXattr(caller, change.fid(), change.name())).code(), pb::UNAVAILABLE);
+}
+
+TEST_F(DivergedLeaderTest, LeaderWhoseCountsShowALossResignsAndTheShardIsDisputed) {
+  StartCluster();
+  AddFile("lost");
+  DeleteRecords(MakeKey(Table::kEntry));
+
+  WipeLastNode();
+
+  const pb::StatusReport report = world.Run(CollectStatus(world.GetNetwork(), config));
+  EXPECT_TRUE(std::ranges::any_of(report.nodes(0).meta().replicas(), &pb::ReplicaStatus::is_disputed));
 }
 
 TEST_F(DivergedLeaderTest, LeaderOfAColdStartAnswersNoReadFromLostRecordsBeforeItsFirstPass) {

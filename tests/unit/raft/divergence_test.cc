@@ -123,13 +123,13 @@ TEST(DivergenceTest, CheckpointBesideASilentVoterRestoresTheServiceAndOutvotesNo
   for (uint64_t seed = 1; seed <= kSeedCount; ++seed) {
     VerifiedCluster cluster(seed);
     const bool is_leader_damaged = seed % 2 == 0;
-    cluster.GetNode(3).Pause();
+    cluster.GetWorld().GetFabric().Block(cluster.GetNode(1), cluster.GetNode(3));
     cluster.GetWorld().RunFor(2s);
     ASSERT_TRUE(cluster.Commit(kGroup, 2000));
     cluster.GetWorld().RunFor(1s);
     if (is_leader_damaged) cluster.DamageStore(1, kGroup, /*changes_outcomes=*/false);
     cluster.GetNode(2).Crash();
-    cluster.GetNode(3).Resume();
+    cluster.GetWorld().GetFabric().Unblock(cluster.GetNode(1), cluster.GetNode(3));
 
     ASSERT_TRUE(cluster.Acknowledge(5s)) << "seed " << seed << "\n" << cluster.DescribeReplicas();
     ASSERT_EQ(cluster.GetHistory(kGroup).checkpoint_count, 1);
