@@ -272,7 +272,8 @@ Task<> StateChecker::RunCheck(uint64_t index, pb::StateCheck entry, std::shared_
   const bool needs_copies = FindMajorityDigest(original_digests, membership.voters_size()) == nullptr;
   check->is_withheld &= needs_copies;
   // A copy stands in for a silent voter, but decides nothing in this replica's favor against one that differs.
-  const bool is_contradicted = IsDisputed() || CountEqual(original_digests, digest) < original_digests.size();
+  const auto differs = [&](const auto& item) { return !item.second.is_unreadable() && !AreEqual(item.second, digest); };
+  const bool is_contradicted = IsDisputed() || std::ranges::any_of(original_digests, differs);
   if (is_contradicted && CountEqual(digests, digest) > CountEqual(original_digests, digest))
     digests = std::move(original_digests);
   const pb::StateDigest* majority_digest = FindMajorityDigest(digests, membership.voters_size());
