@@ -10,4 +10,4 @@
 
 **Cost.** Needs feature level 10. A released file counts toward the limits of the other users who have pinned it. A file expires one period after its protection ends, instead of at once.
 
-**Tests.** `ExpiryProtectionTest`: `PinsSpareAFileAcrossReleases`, `StepOfTheClocksThatEndsAPinRestartsThePeriod` and `FlagOfAUserSparesAFileAfterRootHasSetIt`.
+**Tests.** `ExpiryProtectionTest`: `PinsSpareAFileAcrossReleases`, `StepOfTheClocksThatEndsAPinRestartsThePeriod` and `FlagOfAUserSparesAFileBeforeAndAfterRootHasSetIt`.

@@ -4,6 +4,7 @@
 
 #include "cluster/map_client.h"
 #include "cluster/map_methods.h"
+#include "cluster/placement.h"
 #include "common/limits.h"
 
 namespace firn {
@@ -78,6 +79,12 @@ Task<Status> RestoreMap(Network& network, const ClusterConfig& config, const pb:
   const auto restored = std::make_shared<pb::ClusterMap>(backup_map);
   restored->set_feature_level(network.GetClusterMap()->feature_level());
   restored->set_required_feature_level(network.GetClusterMap()->required_feature_level());
+  for (pb::MapNode& node : *restored->mutable_nodes()) {
+    const NodeConfig* configured = FindNode(config, node.id());
+    if (configured == nullptr || configured->address == node.address()) continue;
+    node.set_address(configured->address);  // The machines have been replaced.
+    node.clear_has_moved();
+  }
   // A node that only this map names may still have a later one.
   AdoptMap(network, restored);
   FIRN_CO_RETURN_IF_ERROR(co_await SurveyStorageNodes(network, config, 0, backup_map));

@@ -51,6 +51,7 @@ PastDirectory MakePastDirectory(const DeletedEntry& entry) {
           .id = entry.name.id(),
           .successor = entry.name.successor(),
           .is_deleted = !is_moved && entry.name.time() <= move_time,
+          .is_first_undelete = !is_moved && entry.name.successor() == 0,
           .deletion_time = entry.name.time(),
           .min_entry_count = entry.name.min_entry_count(),
           .move_time = is_moved ? std::min(move_time, entry.name.time()) : move_time,

@@ -24,6 +24,7 @@ struct PastDirectory {
   pb::DeletionId id;  // From which an undelete creates the directory again.
   Fid successor = 0;  // The directory that an earlier undelete has created from `id`.
   bool is_deleted = false;
+  bool is_first_undelete = false;  // `id` is a removal, from which no undelete has created a directory.
   WallTime deletion_time = 0;
   uint64_t min_entry_count = 0;  // As in pb::DeletedName.
   // The directory has had another path since then, so later deletions do not count.

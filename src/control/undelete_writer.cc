@@ -98,9 +98,7 @@ Task<Status> UndeleteWriter::CreateDirectory(UndeleteDestination& destination, c
 // Only the first directory that is created from a record gets the class, or one user could fill the registry. In any
 // other, and after a failure, the shard keeps the files from expiring.
 Task<Status> UndeleteWriter::ApplyFormerClass(Fid directory, const PastDirectory& source) {
-  const bool is_first_successor =
-      source.is_deleted && source.id.sequence() != 0 && (source.successor == 0 || source.successor == source.id.fid());
-  if (source.permissions.former_class().empty() || !is_first_successor) co_return Status();
+  if (source.permissions.former_class().empty() || !source.is_first_undelete) co_return Status();
   pb::ClassJob job;
   job.set_apply(source.permissions.former_class());
   const Status status = co_await ChangeClasses(context_.client.GetRouter(), directory, job);

@@ -2,6 +2,8 @@
 
 #include <unistd.h>
 
+#include <set>
+
 #include "cluster/class_methods.h"
 #include "cluster/shard_router.h"
 #include "common/limits.h"
@@ -11,6 +13,52 @@
 #include "runtime/worker_pool.h"
 
 namespace firn {
+namespace {
+
+struct References {
+  std::set<Fid> fids;
+  std::set<std::filesystem::path> unresolved_paths;  // In the file system, as the kernel has last seen them.
+};
+
+// Returns false unless `path` leads to the file system on `device`. Sends it no request for the inode.
+bool AddReference(const std::filesystem::path& path, dev_t device, References& references) {
+  const Node node = GetDevice(path) == device ? GetNodeOfPath(path) : 0;
+  if (node != 0 && !NodeTable::IsAlias(node)) references.fids.insert(node);
+  return node != 0;
+}
+
+// Whether the path to `mount` leads through the same file system, so that a lookup would be a request to this process.
+bool IsBelowOwnDevice(const MountTable& table, const MountInfo& mount) {
+  auto parent = table.find(mount.parent_id);
+  for (size_t depth = 0; parent != table.end() && depth < table.size(); ++depth) {
+    if (parent->second.device == mount.device) return true;
+    parent = table.find(parent->second.parent_id);
+  }
+  return false;
+}
+
+References SearchProcesses(dev_t device) {
+  References references;
+  for (const pid_t process : GetKernel().ListProcesses()) {
+    if (process == getpid()) continue;
+    std::error_code error;
+    for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fd", process), error); entry != end(entry);
+         entry.increment(error))
+      AddReference(entry->path(), device, references);
+  }
+  VisitMountNamespaces([&](pid_t process, std::istream& mountinfo) {
+    const MountTable table = ParseMountInfo(mountinfo);
+    for (const auto& [id, mount] : table) {
+      if (mount.device != device || !mount.root.has_relative_path()) continue;
+      const std::string path = fmt::format("/proc/{}/root{}", process, mount.mount_point.native());
+      if (IsBelowOwnDevice(table, mount) || !AddReference(path, device, references))
+        references.unresolved_paths.insert(mount.root.relative_path());
+    }
+  });
+  return references;
+}
+
+}  // namespace
 
 void PathReferenceReporter::StartReportIfDue(Duration resolution) {
   if (tasks_.GetTaskCount() != 0 || GetNow() < start_time_ + resolution || GetKernel().IsSimulated()) return;
@@ -18,42 +66,14 @@ void PathReferenceReporter::StartReportIfDue(Duration resolution) {
   tasks_.Spawn(ReportReferences());
 }
 
-// Sends no request to the mount.
-PathReferenceReporter::References PathReferenceReporter::SearchProcesses(dev_t device) {
-  References references;
-  for (const pid_t process : GetKernel().ListProcesses()) {
-    if (process == getpid()) continue;
-    std::error_code error;
-    for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fd", process), error); entry != end(entry);
-         entry.increment(error)) {
-      const Node node = GetDevice(entry->path()) == device ? GetNodeOfPath(entry->path()) : 0;
-      if (node != 0 && !NodeTable::IsAlias(node)) references.fids.insert(node);
-    }
-  }
-  VisitMountNamespaces([&](std::istream& mountinfo) {
-    for (const auto& [id, mount] : ParseMountInfo(mountinfo)) {
-      if (mount.device == device && mount.root.has_relative_path())
-        references.mount_roots[{id, mount.mount_point}] = mount.root.relative_path();
-    }
-  });
-  return references;
-}
-
-Task<> PathReferenceReporter::ResolveMounts(References& references) {
-  std::erase_if(mounted_fids_, [&](const auto& entry) { return !references.mount_roots.contains(entry.first); });
-  const Caller superuser;
-  for (const auto& [key, root] : references.mount_roots) {
-    if (mounted_fids_.contains(key)) continue;
-    const Result<InodeInfo> inode = co_await client_.LookupPath(superuser, root.native());
-    if (inode.ok()) mounted_fids_[key] = inode->attributes.fid();
-  }
-  for (const auto& [key, fid] : mounted_fids_) references.fids.insert(fid);
-}
-
 Task<> PathReferenceReporter::ReportReferences() {
   References references = co_await RunBlocking([device = device_] { return SearchProcesses(device); });
   const Duration search_duration = GetNow() - start_time_;
-  co_await ResolveMounts(references);
+  const Caller superuser;
+  for (const std::filesystem::path& path : references.unresolved_paths) {
+    const Result<InodeInfo> inode = co_await client_.LookupPath(superuser, path.native());
+    if (inode.ok()) references.fids.insert(inode->attributes.fid());
+  }
   for (auto fid = references.fids.begin(); fid != references.fids.end();) {
     const ShardId shard = GetShard(*fid);
     pb::FidList request;

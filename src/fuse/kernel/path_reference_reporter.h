@@ -2,10 +2,6 @@
 
 #include <sys/types.h>
 
-#include <filesystem>
-#include <map>
-#include <set>
-
 #include "client/client.h"
 #include "io/task_scope.h"
 
@@ -22,20 +18,10 @@ class PathReferenceReporter {
   void StartReportIfDue(Duration resolution);
 
  private:
-  // The id and the mount point of a bind mount. Its path in the file system changes with a rename.
-  using MountKey = std::pair<uint64_t, std::filesystem::path>;
-  struct References {
-    std::set<Fid> fids;
-    std::map<MountKey, std::filesystem::path> mount_roots;
-  };
-
-  static References SearchProcesses(dev_t device);
   Task<> ReportReferences();
-  Task<> ResolveMounts(References& references);
 
   Client& client_;
   const dev_t device_;
-  std::map<MountKey, Fid> mounted_fids_;
   TimePoint start_time_ = TimePoint::min();
   TaskScope tasks_;
 };

@@ -19,13 +19,13 @@ constexpr int kRefreshIntervalFactor = 10;
 
 MountPaths ScanMountNamespaces() {
   MountPaths paths;
-  VisitMountNamespaces([&](std::istream& mountinfo) { paths.merge(ListPathsOfMounts(mountinfo)); });
+  VisitMountNamespaces([&](pid_t /*process*/, std::istream& mountinfo) { paths.merge(ListPathsOfMounts(mountinfo)); });
   return paths;
 }
 
 }  // namespace
 
-void VisitMountNamespaces(FunctionRef<void(std::istream&)> visit) {
+void VisitMountNamespaces(FunctionRef<void(pid_t, std::istream&)> visit) {
   absl::flat_hash_set<std::string> namespaces;
   for (const pid_t process : GetKernel().ListProcesses()) {
     const auto directory = std::filesystem::path("/proc") / std::to_string(process);
@@ -33,7 +33,7 @@ void VisitMountNamespaces(FunctionRef<void(std::istream&)> visit) {
     const std::string mount_namespace = read_symlink(directory / "ns/mnt", link_error);
     if (link_error || !namespaces.insert(mount_namespace).second) continue;
     std::ifstream mountinfo(directory / "mountinfo");
-    visit(mountinfo);
+    visit(process, mountinfo);
   }
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/types.h>
+
 #include <filesystem>
 #include <istream>
 #include <memory>
@@ -17,8 +19,8 @@ namespace firn {
 // EINTR, which detaches the mounts at and below it in all mount namespaces. See journal/kernel-caching.md.
 bool KeepsDentryAfterError();
 
-// Visits the mountinfo file of each mount namespace that /proc shows. Blocks.
-void VisitMountNamespaces(FunctionRef<void(std::istream&)> visit);
+// Visits one process of each mount namespace that /proc shows, with its mountinfo file. Blocks.
+void VisitMountNamespaces(FunctionRef<void(pid_t, std::istream&)> visit);
 
 using MountPaths = std::set<std::filesystem::path>;
 

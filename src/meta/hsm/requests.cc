@@ -207,8 +207,9 @@ ErrorCode ChangeFlags(const ShardState& state, const pb::Credentials& caller, co
     }
     user_flags |= added_flags;
   }
-  const bool keeps_sparing = rules::kProtectionsAreKept.AppliesTo(state.entry_version()) &&
-                             (inode.hsm_flags() & (pb::HSM_USER_NO_ARCHIVE | pb::HSM_FORMER_USER_NO_ARCHIVE)) != 0 &&
+  const bool is_set_by_user = (!IsSuperuser(caller) && (file.set_flags() & pb::HSM_NO_ARCHIVE) != 0) ||
+                              (inode.hsm_flags() & (pb::HSM_USER_NO_ARCHIVE | pb::HSM_FORMER_USER_NO_ARCHIVE)) != 0;
+  const bool keeps_sparing = rules::kProtectionsAreKept.AppliesTo(state.entry_version()) && is_set_by_user &&
                              (new_flags & ~user_flags & pb::HSM_NO_ARCHIVE) != 0;
   inode.set_hsm_flags(new_flags | ToUserFlags(user_flags & new_flags) |
                       (keeps_sparing ? pb::HSM_FORMER_USER_NO_ARCHIVE : pb::HSM_NO_FLAG));

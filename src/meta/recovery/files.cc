@@ -200,6 +200,13 @@ bool IsDeletedInBackup(const ShardState& state, Fid fid) {
          !GetFinding(state, fid);
 }
 
+// For a file that the lost history has archived or undeleted. Its directory may have left its class by then.
+void RecordArchiveDoubt(const ShardState& state, pb::Inode& inode) {
+  if (rules::kRecoveriesReportMoves.AppliesTo(state.entry_version()) && inode.recovery_doubt() == pb::DOUBT_NONE &&
+      HasExpiryWithoutArchives(ReadClassRegistry(state)))
+    inode.set_recovery_doubt(pb::DOUBT_ARCHIVED);
+}
+
 void CreateAdoptedFile(ShardState& state, const pb::RecoveryCommand::Adoption& adoption, bool needs_new_fid) {
   const pb::CopyDescriptor& descriptor = adoption.copy_descriptor();
   pb::Inode inode;
@@ -214,6 +221,7 @@ void CreateAdoptedFile(ShardState& state, const pb::RecoveryCommand::Adoption& a
     hsm::RecordObjectOwner(state, inode);
   }
   ReplaceContent(state, inode, GetStoredVersion(descriptor.data_version()));
+  RecordArchiveDoubt(state, inode);
   state.PutInode(inode);
   state.mutable_counters().set_files(state.header().counters().files() + 1);
   RecordAdoption(state, inode, descriptor.parent(), descriptor.name());
@@ -247,8 +255,7 @@ bool IsBetterFallback(const ShardState& state, const pb::CopyDescriptor& descrip
 // files expire.
 void CompareName(ShardState& state, pb::Inode& inode, const pb::CopyDescriptor& descriptor) {
   if (IsRollback(state) || !rules::kRecoveriesReportMoves.AppliesTo(state.entry_version())) return;
-  if (inode.recovery_doubt() == pb::DOUBT_NONE && HasExpiryWithoutArchives(ReadClassRegistry(state)))
-    inode.set_recovery_doubt(pb::DOUBT_ARCHIVED);
+  RecordArchiveDoubt(state, inode);
   if (descriptor.parent() == 0 || !HasAllParents(inode)) return;
   const Fid fid = inode.attributes().fid();
   if (IsListedParent(state, inode, descriptor.parent())) {
@@ -421,6 +428,7 @@ void RepeatUndelete(ShardState& state, const pb::UndeleteMark& mark) {
   pb::Attributes& attributes = *creation.mutable_inode()->mutable_attributes();
   attributes.set_fid(mark.fid());
   attributes.set_mode(attributes.mode() & ~(S_ISUID | S_ISGID));
+  RecordArchiveDoubt(state, *creation.mutable_inode());
   ApplySteps(state, steps, check_results);
   RecordAdoption(state, creation.inode(), request.parent(), request.id().name());
   std::optional<Finding> finding = GetFinding(state, mark.fid());

@@ -140,8 +140,7 @@ Task<Result<pb::ReadAncestorsResponse>> ClassResolver::ReadAncestors(const CallC
     directory.set_parent(inode->attributes().parent());
     // Before format 5, only the sharing_time has recorded a move to another directory.
     const WallTime move_time = std::max(inode->rename_time(), inode->attributes().sharing_time());
-    directory.set_is_recently_moved((move_time != 0 && ToEpochMilliseconds(move_time) >= cutoff_ms) ||
-                                    AwaitsClass(*registry_, inode->attributes()));
+    directory.set_is_recently_moved(move_time != 0 && ToEpochMilliseconds(move_time) >= cutoff_ms);
   }
   co_return response;
 }

@@ -67,7 +67,8 @@ std::vector<SweepService::File> SweepService::ReadPage(const pb::SweepRequest& r
   for (const pb::DirectoryEntry& entry : request.entries()) entries.emplace(entry.fid(), entry);
   const std::shared_ptr<const pb::Inode> directory =
       entries.empty() ? state.GetSharedInode(request.directory()) : nullptr;
-  if (directory) {
+  if (directory &&
+      (request.directory() == request.root() || !AwaitsClass(*classes_.GetRegistry(), directory->attributes()))) {
     const pb::Attributes& attributes = directory->attributes();
     if (request.after_name().empty() && attributes.has_partitions() && !attributes.is_partition())
       *response.mutable_partitions() = attributes.partitions();

@@ -137,7 +137,8 @@ std::string GetDirectoryClass(const pb::ClassRegistry& registry, const pb::Attri
 }
 
 bool AwaitsClass(const pb::ClassRegistry& registry, const pb::Attributes& directory) {
-  return !directory.former_class().empty() && FindClassRoot(registry, directory.fid()) == nullptr;
+  return FindClass(registry, directory.former_class()) != nullptr &&
+         FindClassRoot(registry, directory.fid()) == nullptr;
 }
 
 void RecordLinkChangeForClasses(const ShardState& state, const pb::Step& change, pb::Inode& inode) {

@@ -33,7 +33,7 @@ bool HasExpiryWithoutArchives(const pb::ClassRegistry& registry);
 
 // The class that is applied to `directory` itself, or that its deleted original had. Empty if there is none.
 std::string GetDirectoryClass(const pb::ClassRegistry& registry, const pb::Attributes& directory);
-// An undeleted directory whose original had a class. Nothing below it expires until it has a record in `registry`.
+// An undeleted directory whose original had a class that still exists. No walk enters it until `registry` has it.
 bool AwaitsClass(const pb::ClassRegistry& registry, const pb::Attributes& directory);
 
 // Notes in `inode`, whose link count is already updated, what expiry and undelete need to know about `change`.

@@ -1,5 +1,8 @@
 """A restore after all nodes have lost their disks, and with them the cluster map."""
 
+import os
+import re
+
 import pytest
 
 from maintenance.test_membership import add_node, list_nodes, retire_node, run_command
@@ -16,12 +19,13 @@ pytestmark = [
 ]
 
 
-def lose_all_disks(cluster):
+def lose_all_disks(cluster, change_configuration=lambda: None):
     """The back ends survive."""
     servers = [process for process in cluster.list_processes() if process.pid and process.role != "mount"]
     cluster.stop_all()
+    change_configuration()
     for server in servers:
-        if server.role != "mover":
+        if server.data_dir and os.path.exists(server.data_dir):
             cluster.wipe(server)
     for server in servers:
         cluster.start(server)
@@ -64,6 +68,23 @@ def test_restore_needs_no_removed_node(cluster, role):
 
     assert_same_bytes((cluster.mounts[0] / "file").read_bytes(), content)
     assert list_nodes(cluster)[0][f"{role}-0"]["state"] == "removed"
+
+
+def test_restore_uses_the_addresses_of_the_configuration(cluster):
+    add_node(cluster, "mover")
+    content = cluster.create_released_file("file", 100 * KIB)
+    create_backup(cluster)
+    config_path = cluster.directory / "firn.toml"
+    addresses = [cluster.get_process(name).address for name in ("archive-0", "archive-1")]
+    exchanged_text = re.sub(
+        "|".join(map(re.escape, addresses)), lambda match: addresses[match[0] == addresses[0]], config_path.read_text()
+    )
+    lose_all_disks(cluster, lambda: config_path.write_text(exchanged_text))
+
+    restore_backup(cluster)
+
+    assert_same_bytes((cluster.mounts[0] / "file").read_bytes(), content)
+    assert list_nodes(cluster)[0]["archive-0"]["address"] == addresses[1]
 
 
 def test_restore_names_the_files_whose_undelete_may_be_lost(cluster):

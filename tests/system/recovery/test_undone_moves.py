@@ -20,6 +20,7 @@ def test_files_that_had_left_an_expiring_tree_stay_until_they_are_renamed(cluste
         create_backup(cluster)
         for old_name, new_name in (("scratch/result", "result"), ("scratch/run", "run"), ("project/draft", "paper")):
             (mount / old_name).rename(mount / "project" / new_name)
+    write_files(mount, "project/run/later")
     cluster.run_firn("hsm", "archive", "-r", "--wait", mount / "project")
     destroy_metadata(cluster)
 
@@ -31,6 +32,6 @@ def test_files_that_had_left_an_expiring_tree_stay_until_they_are_renamed(cluste
     }
     wait_for_expiry(scratch)
     wait_until(lambda: not (scratch / "unused").exists(), "the expiry of the unused file", EXPIRY_TIMEOUT)
-    assert list_files(scratch) == ["result", "run/output"]
+    assert list_files(scratch) == ["result", "run/later", "run/output"]
     (scratch / "result").rename(scratch / "renamed")
     wait_until(lambda: not (scratch / "renamed").exists(), "the expiry of the renamed file", EXPIRY_TIMEOUT)

@@ -91,16 +91,20 @@ def test_expiry_spares_what_is_in_use_or_outside_the_class(cluster):
 @requires_root
 def test_expiry_spares_files_that_are_held_without_an_open(cluster, tmp_path):
     scratch = cluster.mounts[0] / "scratch"
-    write_files(scratch, "bound", "referenced", "unused")
+    view = cluster.mounts[1] / "scratch"
+    write_files(scratch, "run/bound", "run/unused", "referenced", "unused")
     (tmp_path / "target").touch()
     with contextlib.ExitStack() as references:
         references.callback(os.close, os.open(scratch / "referenced", os.O_PATH))
-        subprocess.run(["mount", "--bind", scratch / "bound", tmp_path / "target"], check=True)
+        subprocess.run(["mount", "--bind", scratch / "run/bound", tmp_path / "target"], check=True)
         references.callback(subprocess.run, ["umount", tmp_path / "target"], check=True)
+        # The path of the bind mount in the first mount's mountinfo is then outdated.
+        (view / "run").rename(view / "renamed")
         apply_expiry(cluster, period=10)
-        wait_until(lambda: "unused" not in os.listdir(scratch), "the expiry", EXPIRY_TIMEOUT)
-        assert list_files(scratch) == ["bound", "referenced"]
-    wait_until(lambda: not list_files(scratch), "their expiry", EXPIRY_TIMEOUT)
+        wait_until(lambda: "unused" not in os.listdir(view), "the expiry", EXPIRY_TIMEOUT)
+        wait_until(lambda: "unused" not in os.listdir(view / "renamed"), "the expiry below it", EXPIRY_TIMEOUT)
+        assert list_files(view) == ["referenced", "renamed/bound"]
+    wait_until(lambda: not list_files(view), "their expiry", EXPIRY_TIMEOUT)
 
 
 def test_period_counts_from_the_last_arrival_or_open(cluster):
@@ -161,6 +165,20 @@ def test_undeleted_directory_gets_its_class_again(cluster):
     write_files(keep, "new")
     wait_for_expiry(scratch)
     assert list_files(keep) == ["new", "old"]
+
+
+def test_only_the_first_undelete_of_a_directory_gets_its_class(cluster):
+    keep = apply_class(cluster, cluster.mounts[0] / "keep", "keep")
+    for name in "abc":
+        (keep / name).touch()
+    cluster.run_firn("rm", "-r", keep)
+
+    for name in "abc":
+        cluster.run_firn("undelete", keep / name)
+        keep.rename(keep.with_name(name))
+
+    (row,) = list_objects(cluster, "class", "list", cluster.mounts[0])
+    assert [item["path"] for item in row["directories"]] == [str(keep.with_name("a"))]
 
 
 @pytest.mark.cluster_options(archive_quiet_time="1s")

@@ -67,7 +67,10 @@ TEST_F(ExpiryProtectionTest, StepOfTheClocksThatEndsAPinRestartsThePeriod) {
   EXPECT_FALSE(HasName(scratch, "file"));
 }
 
-TEST_F(ExpiryProtectionTest, FlagOfAUserSparesAFileAfterRootHasSetIt) {
+TEST_F(ExpiryProtectionTest, FlagOfAUserSparesAFileBeforeAndAfterRootHasSetIt) {
+  pb::HsmFile later_file = MakeRequestFile(MakeFile(scratch, "later", "content"));
+  later_file.set_set_flags(pb::HSM_NO_ARCHIVE);
+  for (const uint32_t uid : {0U, kOwnerUid}) RunRequestAs(uid, pb::HSM_CHANGE_FLAGS, later_file);
   pb::HsmFile file = MakeRequestFile(MakeFile(scratch, "file", "content"));
   file.set_set_flags(pb::HSM_NO_ARCHIVE);
   for (const uint32_t uid : {kOwnerUid, 0U, 0U}) RunRequestAs(uid, pb::HSM_CHANGE_FLAGS, file);
@@ -77,6 +80,7 @@ TEST_F(ExpiryProtectionTest, FlagOfAUserSparesAFileAfterRootHasSetIt) {
   file.set_clear_flags(pb::HSM_NO_ARCHIVE);
   RunRequestAs(0, pb::HSM_CHANGE_FLAGS, file);
   ExpectRestartedPeriod(scratch, {"file"});
+  EXPECT_TRUE(HasName(scratch, "later"));
 }
 
 TEST_F(ExpiryProtectionTest, RestoreRestartsThePeriodOfAFileWithoutReleasedData) {
@@ -157,7 +161,11 @@ TEST_F(ExpiryProtectionTest, UndeletedDirectoryIsExemptUntilItHasItsClass) {
     keep = world.Run(client->Undelete(caller, {request}, /*keeps_parent_mtime=*/false)).at(0).fid();
   }
   MakeFile(keep, "file");
+  const Fid nested = MakeDirectory(keep, "nested", 1);
+  MakeFile(nested, "file");
+  SetAndApplyClass(MakePolicy("scratch", kPeriod), nested);
   world.RunFor(2 * kExpiryTime);
+  EXPECT_FALSE(HasName(nested, "file"));
   SetAndApplyClass(MakePolicy("scratch", kPeriod), keep);
   ExpectRestartedPeriod(keep, {"file"});
 }
