@@ -34,6 +34,9 @@ after 21 s, all fail until the queues have drained. The last stall then ends by 
 
 The first version's wrong guess was that queues drain between two outages. With a latency of 120 ms and 80 callers they do not, and nothing stalls meanwhile.
 
+With `--takeovers`, 3 of 1,500 seeds still failed. A successor ignored a queue's age until its own first probe, and forgot how long a read had waited for the size. And a `rename` that gets `ESTALE` joins
+the queue a second time, so an overdue queue now keeps its age across such a retry. After that, 2,000 seeds passed.
+
 ## Slow servers
 
 The budget ignores slow requests that succeed, so both queues remained for a slow cluster: 100 `stat` calls of an absent name took over 30 s on a link of 0.4 s. Only a probe can tell such a queue from a busy
@@ -48,5 +51,6 @@ waiters drain, a repeat of a failed call can give `EAGAIN` although its shard ha
 ## Left
 
 - More than 100 removals of directories that are each busy with requests of under 200 ms can still add up.
-- A truncation with more dirty mapped pages than the write buffer holds waits for space in an outage ([its entry](bugs/kernel-drops-dirty-pages.md)).
+- From reading, a truncation with more dirty mapped pages than the write buffer holds [waits for space](bugs/kernel-drops-dirty-pages.md) in an outage. With 160 and 700 MiB of such pages and all data or
+  metadata nodes paused, `ftruncate` ended within 20.1 s in six runs, and no byte was lost.
 - Lock holders that get no CPU for over 1 s can hide a queue ([its entry](bugs/starved-holder-hides-queue.md)).

@@ -158,6 +158,12 @@ void LockQueueMonitor::RecordWaiter(Fid lock, TimePoint start_time) {
   }
 }
 
+// Retries are common, so in a short queue they would keep its age from ever falling.
+void LockQueueMonitor::RecordRetry(Fid lock) {
+  if (GetProbeAge(lock) >= kProbeInterval && GetMaxWait(lock) >= kMaxWait)
+    RecordWaiter(lock, GetNow() - GetMaxWait(lock));
+}
+
 void LockQueueMonitor::ExhaustBudget(Fid lock) {
   if (Queue* queue = FindQueue(lock)) queue->used_budget = kOverdueBudget;
 }

@@ -74,6 +74,8 @@ class LockQueueMonitor {
   void RecordHolder(Fid lock, TimePoint start_time);
   // A call that began at `start_time` may be about to wait for `lock`.
   void RecordWaiter(Fid lock, TimePoint start_time);
+  // The kernel will repeat the call that holds `lock`, which thus joins the queue again.
+  void RecordRetry(Fid lock);
   // The holders of `lock` have used up their time without requests.
   void ExhaustBudget(Fid lock);
 
