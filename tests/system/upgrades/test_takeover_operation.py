@@ -100,7 +100,7 @@ def test_bad_input_is_refused(shared_cluster: Cluster, tmp_path: Path) -> None:
         assert_fails(try_takeover(cluster, "--noatime", mount), 1, "mounted without --noatime")
         assert_fails(try_takeover(cluster, "--reload", mount), 2, "excludes")
         assert_fails(cluster.run_firn("mount", "--takeover", mount, check=False), 2, "--config is required")
-        assert b"its process has handover versions 1 to 1, and this one 98 to 99" in Successor(cluster, 98).response
+        assert b"its process has handover versions 1 to 2, and this one 98 to 99" in Successor(cluster, 98).response
 
 
 def test_mount_of_another_cluster_is_refused(shared_cluster: Cluster, cluster: Cluster) -> None:
