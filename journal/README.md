@@ -8,6 +8,7 @@ the code of its date, and the [manual](../docs/README.md) describes the present.
 
 - [The first decisions](architecture.md): the log replicates commands, sessions belong to a shard, and Firn has its own coroutine types.
 - [Cross-shard transactions](transactions.md): one step language serves two-phase commit, and files first try a one-round commit.
+- [Calls that have ended](ended-calls.md): attempts expire, and another client's conflicting access rejects them.
 - [Directory placement](directory-placement.md): the top three levels and the directories of parallel jobs are spread over the shards.
 - [Split directories](split-directories.md): a directory gets hidden partitions once, and no name moves.
 - [Inheritance](inheritance.md): the entry that adds a name decides what the inode takes from its directory.
@@ -47,6 +48,7 @@ the code of its date, and the [manual](../docs/README.md) describes the present.
 
 - [The chunk store](chunk_store.md): small chunks share segments, and a large one has its own.
 - [Small files](small-files.md): their content is stored in the shard.
+- [Uncommitted chunks in a drain](uncommitted-chunks.md): the shards fence a placement before it is dropped.
 - [Many disks in one node](data-disks.md): the node chooses the disk, and the cluster map places chunks by capacity.
 - [Two data nodes down](two-data-nodes-down.md): writes go to the next nodes in the placement order.
 - [Inventories](inventories.md): indexes and digests keep the comparisons from growing with the cluster.

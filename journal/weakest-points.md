@@ -29,13 +29,13 @@ All are from reading, unless the row says otherwise.
 | Observed twice in about 35 runs on an overloaded machine, before the drain had a bound: another process's `link` behind 150 synchronous writers took over 30 s. Not reproduced since. A waiter that is runnable without a CPU for 0.5 s loses its age | `lock-queues.md` |
 | A detached or covered mount gives `EIO` for a shortened file if it is read-only or the caller is untraceable | `docs/users/errors.md` |
 | Of a 32-bit program's calls the mount recognizes only `lseek` and `ftruncate`, and only on x86 | |
-| A queued restore ignores a rejected copy whose node returns on its right disk. An archive node that cannot sync its catalog blocks all purges. A mount without data nodes keeps an exited holder's lock | |
+| A queued restore ignores a rejected copy whose node returns on its right disk. An archive node that cannot sync its catalog blocks all purges | |
 | Observed in an hour's audit of 3a323a2, and not analysed: `fstat` of a directory showed its own mount's `chmod` instead of another mount's concurrent one. A write to a file that still had its name gave `ESTALE`. So did an `open` of a name that was being replaced; `bugs/retry-not-recognized.md` has two probable causes, both fixed. Five releases gave `EAGAIN` at one moment, perhaps by `bugs/dead-session-across-failovers.md`. The first three did not recur in 4.5 million calls under 339 faults. The memory of two metadata nodes, the archive nodes' threads and the number of directories grew beyond the audit's limits. In half an hour at 389a1f61 they stayed within them, but one metadata node's memory still rose in every quarter. With small caches it stayed flat for 13 minutes | `audit.md`, `final-runs.md` |
 | A shard restores the leases of about 100 slow clients a second, so 3,000 need half a minute. On an overloaded machine `test_unlinked_files_leave_no_leases_and_no_memory` can therefore reach too few leases. In a failover of over 0.7 s, clients also connect to the data and archive nodes (observed) | `final-runs.md` |
 | An untraceable caller's `RWF_APPEND` is missed if a `stat` corrects the kernel's size just after the write has begun | |
 | `test_calls_on_names_end_behind_each_holder_in_an_outage` has failed at load averages of several hundred, without a known cause. The last failure was followed by 28 passes under such load | |
 | A `chmod` behind five or more `fsync` calls that wait for another mount's buffer gives `EAGAIN`. A writer that is paused for 1.4 s beside such a call gets `ETIMEDOUT` at its close (observed) | |
-| A shard accepts the id of a removed chunk; only the client prevents such a commit. A file that is relinked constantly may never finish its project review | |
+| A file that is relinked constantly may never finish its project review | |
 | The `open` after a create can still fail for a squashed root. A cross-shard `unlink` returns before its quota is freed | |
 | Cached names after a suspension, `munmap` before Linux 6.16, and one fault near saturation could not be tested | `unsettled-reports.md` |
 | A wiped metadata node took 67 to 204 s to catch up beside bulk work (observed at a load average of 200) | |
@@ -45,7 +45,7 @@ All are from reading, unless the row says otherwise.
 | Beside an unreplayed segment, a reader with an outdated layout may time out. | |
 | A detached or covered mount leaks its path at exit, which LeakSanitizer may report | |
 | The test of caller inspection skips itself if calls are slow. The test of a killed mount also passes without the process that aborts its connection | `bugs/killed-mount-never-exits.md` |
-| A running restore's chunks are not repaired. A stub's new copy gets no name if the search of its directory takes over 2 s | |
+| A stub's new copy gets no name if the search of its directory takes over 2 s | |
 | Mappings and `sendfile` can show old bytes for a moment if their own mount is slow or busy with the file. A reader that gets no CPU between taking a page and reading the size can copy padding | `page-cache.md` |
 | `st_blocks` is too high while the count of one call's removed extents takes over 2 s, which needs millions of them | `order-of-waits.md` |
 | An undelete that no archive node has recorded is undone by a restore, with a warning. A name hint is outdated if another mount renamed an open empty or released file in a directory on another shard | `recovery-acceptance.md` |

@@ -14,6 +14,6 @@ file is clean, archived and not empty.
 **Cost.** If the shard has lost the history, as after the end of the session, any change by another mount now refuses buffered appends
 with `ESTALE`. A truncation that changes nothing restarts a running archive.
 
-**Open.** A truncation of a clean archived file to exactly its size does not supersede the buffer of an expired session: it would make the file dirty.
+That exception was [closed later](expired-buffer-survives-truncation.md).
 
 **Tests.** `test_mapping_coherence.py::test_buffered_write_does_not_survive_a_later_truncation`, `test_late_commits.py`.

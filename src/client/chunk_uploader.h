@@ -28,6 +28,9 @@ class ChunkUploader {
   // the tiering policy does not free enough of them within kSpaceTimeout. The default nonce is random.
   Task<Result<ChunkId>> Store(Fid fid, std::shared_ptr<const std::string> data, std::optional<uint64_t> nonce = {});
 
+  // No later call of Store uses a lower placement version; see CommitWrite.placement_version.
+  uint64_t GetPlacementVersion() const { return sessions_.GetRouter().GetMap().chunk_placement_version(); }
+
   // The latest time at which an upload has succeeded, has ended a pause, or was known to be on its way.
   TimePoint GetProgressTime() const;
   bool IsMakingProgress() const { return GetNow() < GetProgressTime() + kRequestTimeout; }

@@ -48,12 +48,14 @@ class Compactor::FileAccess final : public LayoutAccess {
   }
 
   Task<Result<ChunkId>> StoreChunk(CopyChunk chunk) override {
+    if (!placement_version_) placement_version_ = compactor_.uploader_.GetPlacementVersion();
     return compactor_.uploader_.Store(fid_, std::make_shared<std::string>(std::move(chunk.bytes)), chunk.nonce);
   }
 
   Task<Status> Commit(pb::CommitWrite commit) override {
     const bool is_reclamation = commit.has_relocation();
     commit.set_fid(fid_);
+    commit.set_placement_version(std::exchange(placement_version_, std::nullopt).value_or(0));
     pb::Mutation mutation;
     *mutation.mutable_commit_write() = std::move(commit);
     const auto response =
@@ -66,6 +68,7 @@ class Compactor::FileAccess final : public LayoutAccess {
   Compactor& compactor_;
   const Fid fid_;
   const Caller caller_;
+  std::optional<uint64_t> placement_version_;  // At the first chunk of the next commit.
 };
 
 void Compactor::Schedule(const pb::Attributes& attributes, const pb::Credentials& writer) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/lease_terms.h"
 #include "common/lock_flags.h"
 #include "common/retry_delays.h"
 #include "common/transient_errors.h"
@@ -124,9 +125,23 @@ Task<> FileLocks::ReportLateUnlocks() {
   }
 }
 
+// The locks of an owner that has closed the file end as those of a host that is cut off, and so do the writes, which
+// must not follow another holder's. The close has failed by then.
+Task<> FileLocks::FlushWrites() {
+  const auto has_closed = [](const auto& entry) {
+    return entry.second.handles.empty() && !entry.second.ranges.empty();
+  };
+  while (true) {
+    const bool was_closed = std::ranges::any_of(owners_, has_closed);
+    if ((co_await writer_.Flush(GetNow() + kMinSessionTimeout)).ok()) co_return;
+    if (was_closed && context_.uploader.IsUploading(fid_) && !context_.uploader.IsMakingProgress())
+      writer_.DiscardUnsentWrites(
+          {pb::TIMED_OUT, "no data node has accepted them since a holder of a lock closed the file"});
+  }
+}
+
 Task<Result<LockResult>> FileLocks::SendChange(const pb::FileLock& lock) {
-  // A failure of these writes is reported by their handles.
-  std::ignore = co_await writer_.Flush(kNoDeadline);
+  co_await FlushWrites();
   pb::Mutation mutation;
   *mutation.mutable_set_lock()->mutable_lock() = lock;
   mutation.mutable_set_lock()->set_lock_session_id(session_id_);

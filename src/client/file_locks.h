@@ -79,6 +79,8 @@ class FileLocks {
 
   static OwnerKey GetOwnerKey(const pb::FileLock& lock) { return {lock.owner(), lock.is_flock()}; }
   std::shared_ptr<Change> Enqueue(pb::FileLock lock, Changes::iterator position);
+  // A failure of the writes is reported by their handles.
+  Task<> FlushWrites();
   Task<Result<LockResult>> SendChange(const pb::FileLock& lock);
   bool MayDeadlock(const pb::FileLock& lock, const pb::FileLock& conflict) const;
   void FinishChange(const OwnerKey& key);

@@ -65,18 +65,13 @@ Task<Result<Response>> Session::Call(Method<Request, Response> method, Request& 
   const Usage usage(*this);
   constexpr bool kIsMutation = std::is_same_v<Request, pb::MutateRequest>;
   SendTimes send_times;
+  [[maybe_unused]] AttemptStamper::Attempts attempts{.deadline = deadline};
   const auto record_attempt = [&] {
     send_times.latest = GetNow();
-    if constexpr (kIsMutation) {
-      request.set_age_ms(ToMilliseconds(send_times.latest - send_times.first));
-      if (deadline != kNoDeadline) *request.mutable_deadline() = leader_clock_.ConvertTime(deadline);
-    }
+    if constexpr (kIsMutation) stamper_.StampAttempt(request, attempts);
   };
   const auto accept_response = [&](const Response& response) {
-    if constexpr (kIsMutation) {
-      leader_clock_.AddSample(response.leader_time());
-      return !response.is_deadline_rejected();
-    }
+    if constexpr (kIsMutation) return stamper_.AcceptResponse(request, response, attempts);
     return true;
   };
   while (true) {

@@ -6,6 +6,7 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
+#include "client/attempt_stamper.h"
 #include "client/caller.h"
 #include "client/layout_watch.h"
 #include "client/lease_cache.h"
@@ -186,6 +187,7 @@ class Session {
   SessionHandles handles_;
   LayoutWatch::Registry layout_watches_;
   LeaderClock leader_clock_;
+  AttemptStamper stamper_{context_.router, leader_clock_};
   PositionReporter positions_{context_.router, shard_};
 
   uint64_t id_ = 0;              // 0 while there is no session.

@@ -24,6 +24,13 @@ class LeaderClock {
     return result;
   }
 
+  // As ConvertTime, but without a margin for different rates of the clocks.
+  pb::LeaderTime EstimateTime(TimePoint time) const {
+    pb::LeaderTime result = sample_;
+    result.set_time_ns(sample_.time_ns() + (time - sample_time_).count());
+    return result;
+  }
+
   void Transfer(auto& archive) { archive(sample_, sample_time_); }
 
  private:

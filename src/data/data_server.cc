@@ -109,6 +109,9 @@ class DataServer final : public Service {
     heartbeat.set_retains_items(quarantine_.IsRetaining() && (quarantine_.GetItemCount() > 0 || is_reconciling));
     if (migrator_.IsSettled(reconciled_placement_version_) && repairer_.GetPendingCount() == 0 && !is_reconciling) {
       heartbeat.set_settled_placement_version(reconciled_placement_version_);
+      const uint64_t fenced_version = router_.GetMap().fenced_placement_version();
+      if (std::ranges::all_of(followers_, [=](const ShardFollower& each) { return each.HasSeenFence(fenced_version); }))
+        heartbeat.set_fenced_placement_version(fenced_version);
     }
     co_return;
   }

@@ -64,8 +64,10 @@ Task<> ShardFollower::FollowRestarts() {
     if (history_.GetRecord(shard_).has_position()) {
       tasks.Spawn(FollowEvents());
       tasks.Spawn(RunCollection());
+      tasks.Spawn(FencePlacements());
     }
     co_await history_.WaitForRestart(shard_, restart_count);
+    fenced_placement_version_ = 0;
     unconfirmed_.Clear();
     unreferenced_.clear();
   }
@@ -162,6 +164,28 @@ Task<> ShardFollower::RunCollection() {
   }
 }
 
+Task<> ShardFollower::FencePlacements() {
+  const uint64_t restart_count = history_.GetRestartCount(shard_);
+  while (true) {
+    while (router_.GetMap().fenced_placement_version() <= fenced_placement_version_)
+      co_await router_.GetMapClient().WaitForNewerMap(router_.GetMap().version());
+    pb::CheckChunksRequest request;
+    request.set_fenced_placement_version(router_.GetMap().fenced_placement_version());
+    const pb::CheckChunksResponse response =
+        co_await CallUntilConfirmed(router_, history_, shard_, methods::kCheckChunks, request);
+    if (!co_await WaitForEvents(response, restart_count)) co_return;
+    fenced_placement_version_ = request.fenced_placement_version();
+  }
+}
+
+Task<bool> ShardFollower::WaitForEvents(const pb::CheckChunksResponse& response, uint64_t restart_count) {
+  while (restart_count == history_.GetRestartCount(shard_) &&
+         history_.GetRecord(shard_).next_chunk_event() < response.next_event_sequence()) {
+    co_await events_applied_.Wait(GetNow() + kLongPollDuration);
+  }
+  co_return restart_count == history_.GetRestartCount(shard_);
+}
+
 Task<> ShardFollower::CheckChunks(std::vector<ChunkId> ids, CheckKind kind) {
   const uint64_t restart_count = history_.GetRestartCount(shard_);
   pb::CheckChunksRequest request;
@@ -170,11 +194,7 @@ Task<> ShardFollower::CheckChunks(std::vector<ChunkId> ids, CheckKind kind) {
   const pb::CheckChunksResponse response =
       co_await CallUntilConfirmed(router_, history_, shard_, methods::kCheckChunks, request);
   // The events before the verdicts may add or remove these chunks.
-  while (restart_count == history_.GetRestartCount(shard_) &&
-         history_.GetRecord(shard_).next_chunk_event() < response.next_event_sequence()) {
-    co_await events_applied_.Wait(GetNow() + kLongPollDuration);
-  }
-  if (restart_count != history_.GetRestartCount(shard_)) co_return;  // The next inventory finds these chunks.
+  if (!co_await WaitForEvents(response, restart_count)) co_return;  // The next inventory finds these chunks.
   const pb::HistoryRecord& record = history_.GetRecord(shard_);
   const bool follows_cold_start =
       kind == CheckKind::kInventory && record.inventoried_cold_branch() != record.position().cold_branch();

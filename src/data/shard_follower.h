@@ -42,6 +42,9 @@ class ShardFollower {
   uint64_t GetRecordCount() const { return record_count_; }
   // True unless this node has compared its inventory with the shard's, and has read the shard's events until just now.
   bool IsReconciling() const;
+  // Whether the shard has logged this ClusterMap.fenced_placement_version, and this node has applied the events before
+  // it.
+  bool HasSeenFence(uint64_t placement_version) const { return fenced_placement_version_ >= placement_version; }
 
  private:
   enum class CheckKind { kInventory, kUnconfirmed, kQuarantined, kExpired };
@@ -52,6 +55,9 @@ class ShardFollower {
   void ApplyEvents(const pb::ReadChunkEventsResponse& response);
   void RemoveChunks(std::vector<ChunkId> ids);
   Task<> RunCollection();
+  Task<> FencePlacements();
+  // Returns false if the shard has had a cold start since it had `restart_count`.
+  Task<bool> WaitForEvents(const pb::CheckChunksResponse& response, uint64_t restart_count);
   Task<> CheckChunks(std::vector<ChunkId> ids, CheckKind kind);
   Task<> CheckQuarantinedChunks();
   Task<> RunReconciliation();
@@ -79,6 +85,7 @@ class ShardFollower {
   TimePoint caught_up_time_ = TimePoint::min();  // Of the last response that had all remaining events.
   Notifier group_queued_;
   uint64_t record_count_ = 0;
+  uint64_t fenced_placement_version_ = 0;
   ScanPacer pacer_{10'000};
   TaskScope tasks_;
 };

@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "fuse/kernel/raw_replies.h"
 #include "fuse/request_router.h"
 
 namespace firn {
@@ -43,7 +44,11 @@ Task<Status> MountServer::Run() {
     if (options_.on_ready) options_.on_ready();
   }
   co_await stop_requested_.Take();
-  const Status writeback = is_connected_ ? co_await dispatcher_.handlers->writes.WriteBackAllFiles() : Status();
+  Status writeback;
+  TaskScope requests;
+  if (is_connected_) requests.Spawn(FinishRequests(writeback));
+  co_await are_requests_over_.Take();
+  requests.CancelAll();
   dispatcher_.handlers.reset();
   GetReplyCache().Clear();
   references_.reset();
@@ -53,6 +58,12 @@ Task<Status> MountServer::Run() {
   co_await notifier_.WaitUntilIdle();
   FIRN_CO_RETURN_IF_ERROR(startup_status_);
   co_return commit.ok() ? writeback : commit;
+}
+
+Task<> MountServer::FinishRequests(Status& writeback) {
+  writeback = co_await dispatcher_.handlers->writes.WriteBackAllFiles();
+  co_await drain_.DrainChanges();
+  are_requests_over_.Set(true);
 }
 
 ClientOptions MountServer::AddObserver(ClientOptions options) {
@@ -87,13 +98,16 @@ void MountServer::ServeRequest(const fuse_buf& buffer) {
 void MountServer::DispatchRequest(const fuse_buf& buffer) {
   const auto& header = *static_cast<const fuse_in_header*>(buffer.mem);
   dispatcher_.raw_request = {static_cast<const char*>(buffer.mem), buffer.size};
+  dispatcher_.opcode = header.opcode;
   if (header.opcode == FUSE_INIT) dispatcher_.init_request = dispatcher_.raw_request;
   if (lock_prober_.ServeRequest(header) || expiry_probe_.ServeRequest(header)) return;
+  if (drain_.IsRefused(header)) return ReplyToRawRequest(session_, header, ENOTCONN);
   RouteRequest(session_, buffer);
 }
 
 void MountServer::RecordDisconnection() {
   is_connected_ = false;
+  are_requests_over_.Set(true);
   RequestStop();
 }
 

@@ -5,6 +5,7 @@
 #include "fuse/kernel/lock_prober.h"
 #include "fuse/kernel/path_reference_reporter.h"
 #include "fuse/mount.h"
+#include "fuse/stop_drain.h"
 #include "fuse/takeover/handover.h"
 #include "runtime/proc_files.h"
 
@@ -75,6 +76,8 @@ class MountServer {
   ClientOptions AddObserver(ClientOptions options);
   Task<bool> CheckName(Fid parent, std::string name, Fid fid);
   Task<> FinishStartup();
+  // Sets `writeback` to the result of storing the kernel's dirty pages.
+  Task<> FinishRequests(Status& writeback);
   void DispatchRequest(const fuse_buf& buffer);
 
   MountOptions& options_;
@@ -101,7 +104,9 @@ class MountServer {
   std::unique_ptr<IoctlHandler> ioctl_handler_;
   Handover handover_{client_,     notifier_,   kernel_cache_,
                      page_cache_, dispatcher_, std::bind_front(&MountServer::DispatchRequest, this)};
+  StopDrain drain_{dispatcher_};
   Future<bool> stop_requested_;
+  Future<bool> are_requests_over_;
   bool is_connected_ = true;
   Status startup_status_;
   TaskScope startup_;

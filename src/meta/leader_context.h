@@ -21,6 +21,9 @@ class LeaderContext {
   // On success the state is current until the task next suspends. Call it before answering from GetState.
   virtual Task<Status> ConfirmLeadership() = 0;
 
+  // Waits until the mutations whose calls may have ended are applied; see LateProposals.
+  virtual Task<Status> WaitForLateProposals() = 0;
+
   // Fails with UNAVAILABLE unless the term has its branch, and the storage nodes agree with the history. Until then the
   // shard answers no request, and proposes only history commands.
   virtual Status CheckHistory() const = 0;

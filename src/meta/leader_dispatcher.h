@@ -25,6 +25,7 @@ class LeaderDispatcher {
     ReadConfirmer* read_confirmer = nullptr;      // If set, it may delay the reply.
     bool is_user_read = false;                    // See ReadConfirmer::BeginUserRead.
     const ShardState* witnessed_state = nullptr;  // If set, the response carries its position.
+    LeaderContext* leader = nullptr;              // Only RegisterQuery needs it.
   };
   // Fails with NOT_LEADER if this node does not lead the shard `context.reactor_key`.
   using RouteFinder = std::function<Result<Route>(const CallContext& context)>;
@@ -43,7 +44,30 @@ class LeaderDispatcher {
     forwarder_.Register(method, dispatch);
   }
 
+  // As Register, for a method whose response can show a user whether a mutation has been applied.
+  template <typename Request, typename Response, typename Handler>
+  void RegisterQuery(Method<Request, Response> method, Handler handler) {
+    Register(method, Query<Handler>{handler});
+  }
+
  private:
+  template <typename Handler>
+  struct Query {
+    Handler handler;
+  };
+
+  template <typename Response, typename Handler, typename Request>
+  static Task<Result<Response>> Invoke(const Route& route, Handler& handler, CallContext& context, Request& request) {
+    return std::invoke(handler, *route.target, context, request);
+  }
+
+  template <typename Response, typename Handler, typename Request>
+  static Task<Result<Response>> Invoke(const Route& route, Query<Handler>& query, CallContext& context,
+                                       Request& request) {
+    FIRN_CO_RETURN_IF_ERROR(co_await route.leader->WaitForLateProposals());
+    co_return co_await Invoke<Response>(route, query.handler, context, request);
+  }
+
   template <typename Response, typename Handler, typename Request>
   static Task<Result<Response>> Dispatch(Result<Route> route, Handler handler, CallContext context, Request& request) {
     if (!route.ok()) co_return route.status();
@@ -61,7 +85,7 @@ class LeaderDispatcher {
     };
     // Only the end of the term cancels the handler, and that destroys the confirmer too.
     if (route.is_user_read) route.read_confirmer->BeginUserRead();
-    Result<Response> response = co_await std::invoke(handler, *route.target, context, request);
+    Result<Response> response = co_await Invoke<Response>(route, handler, context, request);
     if (route.is_user_read) route.read_confirmer->EndUserRead();
     if (route.witnessed_state != nullptr && response.ok())
       AppendPosition(route.witnessed_state->header().history().position(), *response);

@@ -26,12 +26,14 @@ class MoverLayoutAccess final : public LayoutAccess {
     const Result<pb::GetInodeResponse> inode = co_await FetchPage(kMaxFileSize);
     FIRN_CO_RETURN_IF_ERROR(inode);
     const ChunkId id{.fid = fid_, .epoch = inode->write_epoch(), .nonce = chunk.nonce};
+    placement_version_ = router_.GetMap().chunk_placement_version();
     FIRN_CO_RETURN_IF_ERROR(co_await chunks_.WriteChunk(id, std::move(chunk.bytes), GetNow() + kRequestTimeout));
     co_return id;
   }
 
   Task<Status> Commit(pb::CommitWrite commit) override {
     commit.set_fid(fid_);
+    commit.set_placement_version(placement_version_);
     const TimePoint deadline = GetNow() + kRequestTimeout;
     co_return (co_await router_.Call(GetShard(fid_), methods::kRelocateExtents, commit, deadline)).status();
   }
@@ -40,6 +42,7 @@ class MoverLayoutAccess final : public LayoutAccess {
   ShardRouter& router_;
   ChunkClient& chunks_;
   const Fid fid_;
+  uint64_t placement_version_ = 0;  // At the latest chunk. Each commit has at most one.
 };
 
 // Returns whether the shard had a file. It offers a file again after a failure.

@@ -14,6 +14,8 @@ constexpr uint64_t kMaxBytesInFlight = 128 * kMiB;
 constexpr size_t kMaxWritesInFlight = 2048;
 constexpr Duration kWriteTimeout = 20s;
 constexpr Duration kLayoutTimeout = 3s;
+constexpr Duration kMaxUnverifiedChunkAge = 3s;
+constexpr size_t kMaxVerificationsInFlight = 32;
 
 // Each sync of a data node delays the syncs of a log on the same disk. See journal/restore-writes.md.
 constexpr Duration kBatchInterval = 100ms;
@@ -33,8 +35,7 @@ void AddChunkIndex(pb::RestoredContent& content, uint64_t index) {
   runs.rbegin()->set_count(runs.rbegin()->count() + 1);
 }
 
-void CompleteIfDurable(TemporaryFile& file) {
-  if (!file.is_verified || file.pending_write_count > 0) return;
+void CompleteClaim(TemporaryFile& file) {
   pb::Completion completion;
   *completion.mutable_restored() = file.content;
   if (!file.encoded_lengths.empty() &&
@@ -60,6 +61,10 @@ Task<> TemporaryFileWriter::WaitForCapacity() {
 
 void TemporaryFileWriter::AddPiece(const std::shared_ptr<TemporaryFile>& file, CopyPiece piece) {
   if (file->claim->HasEnded()) return;
+  if (file->content.runs().empty()) file->content.set_placement_version(router_.GetMap().chunk_placement_version());
+  // The shard would refuse the completion.
+  if (file->content.placement_version() < router_.GetMap().fenced_placement_version())
+    return file->claim->Fail(pb::CANCELED);
   const uint64_t data_size = GetDataSize(file->claim->message().restore().object());
   if (piece.offset + piece.data.size() > data_size) {
     file->encoded_lengths.append(piece.data, data_size - std::min(data_size, piece.offset));
@@ -80,7 +85,7 @@ void TemporaryFileWriter::AddPiece(const std::shared_ptr<TemporaryFile>& file, C
   if (piece.is_last && file->claim->message().restore().object().checksum() == kUnknownChecksum) {
     file->content.set_computed_checksum(piece.checksum);
   }
-  CompleteIfDurable(*file);
+  CompleteIfDurable(file);
 }
 
 void TemporaryFileWriter::CancelClaims() {
@@ -127,17 +132,40 @@ Task<> TemporaryFileWriter::WriteChunk(std::shared_ptr<TemporaryFile> file, Chun
     co_await WaitForBatch(size);
   // The restore has reserved no space for overwritten bytes. Their chunk stays in the runs, where the swap ignores it.
   Status status;
-  if (!co_await IsOverwritten(*file, offset, offset + size))
+  if (!co_await IsOverwritten(*file, offset, offset + size)) {
     status = co_await chunks_.WriteChunk(id, std::move(data), GetNow() + kWriteTimeout);
+    file->stored_chunks.emplace_back(id, GetNow());
+  }
   writing_files_.erase(entry);
   --file->pending_write_count;
   bytes_in_flight_ -= size;
   write_finished_.NotifyAll();
   if (status.ok()) {
-    CompleteIfDurable(*file);
+    CompleteIfDurable(file);
   } else {
     file->claim->Fail(status.code() == pb::NO_SPACE ? pb::NO_SPACE : pb::UNAVAILABLE);
   }
+}
+
+void TemporaryFileWriter::CompleteIfDurable(const std::shared_ptr<TemporaryFile>& file) {
+  if (file->is_verified && file->pending_write_count == 0) writes_.Spawn(VerifyChunksAndComplete(file));
+}
+
+Task<> TemporaryFileWriter::VerifyChunksAndComplete(std::shared_ptr<TemporaryFile> file) {
+  const TimePoint cutoff = GetNow() - kMaxUnverifiedChunkAge;
+  TaskScope reads;
+  for (const auto& [id, store_time] : file->stored_chunks) {
+    if (store_time > cutoff || file->claim->HasEnded()) break;
+    reads.Spawn(VerifyChunk(*file, id));
+    co_await reads.WaitUntilAtMost(kMaxVerificationsInFlight - 1);
+  }
+  co_await reads.WaitUntilAtMost(0);
+  CompleteClaim(*file);
+}
+
+Task<> TemporaryFileWriter::VerifyChunk(TemporaryFile& file, ChunkId id) {
+  if (!(co_await chunks_.ReadChunk(id, /*offset=*/0, /*length=*/1, GetNow() + kWriteTimeout)).ok())
+    file.claim->Fail(pb::UNAVAILABLE);
 }
 
 }  // namespace firn::mover

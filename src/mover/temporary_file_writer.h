@@ -24,6 +24,7 @@ struct TemporaryFile {
   pb::RestoredContent content;
   std::string encoded_lengths;  // The end of a sparse object.
   int pending_write_count = 0;
+  std::vector<std::pair<ChunkId, TimePoint>> stored_chunks;  // In the order of their times.
   FileGap known_gap;
   bool is_verified = false;  // All pieces have been read, and they match the inode's checksum.
 };
@@ -50,6 +51,10 @@ class TemporaryFileWriter {
   // Whether extents hide the archive copy in all of [begin, end). They then do so until the swap. False if unknown.
   Task<bool> IsOverwritten(TemporaryFile& file, uint64_t begin, uint64_t end);
   Task<> WriteChunk(std::shared_ptr<TemporaryFile> file, ChunkId id, uint64_t offset, std::string data);
+  void CompleteIfDurable(const std::shared_ptr<TemporaryFile>& file);
+  // No data node repairs a chunk before its commit, so a long restore may have lost one with replaced disks.
+  Task<> VerifyChunksAndComplete(std::shared_ptr<TemporaryFile> file);
+  Task<> VerifyChunk(TemporaryFile& file, ChunkId id);
 
   ChunkClient& chunks_;
   ShardRouter& router_;

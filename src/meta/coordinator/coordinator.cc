@@ -135,8 +135,10 @@ void RegisterMethods(LeaderDispatcher<Coordinator>& dispatcher) {
   register_methods(methods::kClaimRestores, methods::kClaimArchives, methods::kRenew, methods::kComplete,
                    methods::kGetClaimedLayout, methods::kPollAssignments, methods::kReportDemand, methods::kWaitActions,
                    methods::kListObjects, methods::kCheckObjects, methods::kRelocateObjects, methods::kReportLostChunks,
-                   methods::kReportSpace, methods::kReportCapacity, methods::kGetHsmStatus, methods::kListActions,
-                   methods::kDescribeObjects, methods::kSearchDirectory);
+                   methods::kReportSpace, methods::kReportCapacity, methods::kDescribeObjects,
+                   methods::kSearchDirectory);
+  dispatcher.RegisterQuery(methods::kGetHsmStatus, handler);
+  dispatcher.RegisterQuery(methods::kListActions, handler);
   // These two have the same type of request.
   dispatcher.Register(methods::kFindImportedLines, [](Coordinator& coordinator, const CallContext&, auto& request) {
     return FindImportedLines(static_cast<ShardCoordinator&>(coordinator).GetContext(), request);

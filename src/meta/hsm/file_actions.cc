@@ -184,6 +184,7 @@ void FileActions::CompleteRestore(const pb::RestoredContent& content) {
     FailAttempt(pb::IO_ERROR);
     return;
   }
+  if (content.placement_version() < state_.header().fenced_placement_version()) return FailAttempt(pb::CANCELED);
   if (content.has_computed_checksum()) {
     RecordComputedChecksum(*inode_.mutable_hsm()->mutable_object(), content.computed_checksum());
     // A rebuild has recorded another checksum since the claim. The next attempt verifies its copy against that one.

@@ -128,6 +128,21 @@ std::optional<pb::NodeSet> PlanPlacement(const ClusterHealth& health, const pb::
   return placement;
 }
 
+// A chunk that is not committed yet is in no inventory, and its holders may be silent or have it in quarantine. So the
+// earlier placements are dropped only once no such chunk can be committed, and `nodes` have all that were.
+void DropEarlierPlacements(const ClusterHealth& health, pb::ClusterMap& map, const std::vector<NodeId>& nodes) {
+  auto& placements = *map.mutable_chunk_placements();
+  if (placements.size() == 1) return;
+  if (GetFeatureLevel(map) >= kFormat5Level) {
+    map.set_fenced_placement_version(map.chunk_placement_version());
+    const auto has_seen_fence = [&](NodeId node) {
+      return health.FindHeartbeat(node)->fenced_placement_version() == map.chunk_placement_version();
+    };
+    if (!std::ranges::all_of(nodes, has_seen_fence)) return;
+  }
+  placements.DeleteSubrange(0, placements.size() - 1);
+}
+
 void PlanChunks(const ClusterHealth& health, pb::ClusterMap& map) {
   auto& placements = *map.mutable_chunk_placements();
   pb::NodeSet& present = *placements.rbegin();
@@ -150,7 +165,7 @@ void PlanChunks(const ClusterHealth& health, pb::ClusterMap& map) {
                return HaveSettled(health, placement.nodes(), map.chunk_placement_version()) &&
                       !RetainsItems(health, map, placement.nodes(), nodes);
              })) {
-    placements.DeleteSubrange(0, placements.size() - 1);
+    DropEarlierPlacements(health, map, nodes);
   }
 }
 

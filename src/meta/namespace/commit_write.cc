@@ -32,7 +32,17 @@ ErrorCode CheckExtent(const ShardState& state, const pb::Inode& inode, const pb:
   if (extent.offset() > kMaxFileSize || base_offset + extent.offset() + extent.length() > kMaxFileSize) {
     return pb::FILE_TOO_LARGE;
   }
-  return extent.chunk().epoch() < inode.min_write_epoch() ? pb::EPOCH_FENCED : pb::OK;
+  const bool is_removed = rules::kRemovedChunksAreFenced.AppliesTo(state.entry_version()) &&
+                          state.Get(MakeKey(Table::kRemovedChunk, ChunkId::FromProto(extent.chunk())));
+  return is_removed || extent.chunk().epoch() < inode.min_write_epoch() ? pb::EPOCH_FENCED : pb::OK;
+}
+
+// For a truncation that has kept the data_version. RemoveOvertakenBytes handles all others.
+bool IsSupersededByTruncation(const pb::CommitWrite& request, const pb::Inode& inode) {
+  if (!request.has_base_write_epoch() || request.base_write_epoch() >= inode.truncation_index()) return false;
+  const auto exceeds_size = [&](const pb::Extent& extent) { return GetEnd(extent) > inode.attributes().size(); };
+  return request.is_append() || request.base_data_version() != inode.attributes().data_version() ||
+         std::ranges::any_of(request.extents(), exceeds_size);
 }
 
 bool HasValidSources(const pb::CommitWrite& request) {
@@ -126,6 +136,11 @@ ErrorCode CommitWrite(ShardState& state, const pb::Credentials& caller, const pb
   }
   if (attributes.size() < request.min_size() || (request.has_max_size() && attributes.size() > request.max_size()))
     return pb::STALE;
+  if (IsSupersededByTruncation(request, inode)) return pb::STALE;
+  if (request.placement_version() < state.header().fenced_placement_version() &&
+      std::ranges::any_of(request.extents(), &pb::Extent::has_chunk)) {
+    return pb::EPOCH_FENCED;
+  }
   std::vector<FileRange> unwritten_ranges;
   for (const pb::ByteRange& range : request.unwritten_ranges()) {
     if (range.offset() > kMaxFileSize || range.length() > kMaxFileSize) return pb::INVALID_ARGUMENT;

@@ -105,8 +105,8 @@ ErrorCode SetAttributes(ShardState& state, const pb::Credentials& caller, const 
   }
   SetOwnerAndMode(state, caller, request, attributes);
   RecordPermissionChange(state, previous, attributes);
-  // A client whose session has ended may still buffer writes, and only a new version supersedes them. That version
-  // would cost an archived file its copy.
+  // A client whose session has ended may still buffer writes, which a new version supersedes. That version would cost
+  // an archived file its copy, so truncation_index stands in for it.
   const bool may_supersede_writes =
       has_other_writer || (rules::kSameSizeTruncationsSupersedeWrites.AppliesTo(state.entry_version()) &&
                            (!attributes.is_archived() || attributes.is_dirty() || attributes.size() == 0));
@@ -114,6 +114,8 @@ ErrorCode SetAttributes(ShardState& state, const pb::Credentials& caller, const 
     Truncate(state, caller, request.size(), inode);
   } else if (request.has_size()) {
     RecordModification(state, caller, attributes);
+    if (rules::kSameVersionTruncationsAreRecorded.AppliesTo(state.entry_version()))
+      inode.set_truncation_index(state.entry_index());
   }
   if (request.has_atime()) attributes.set_atime(request.atime());
   if (request.has_mtime()) attributes.set_mtime(request.mtime());

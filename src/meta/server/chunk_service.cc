@@ -74,8 +74,10 @@ Task<Result<pb::CheckChunksResponse>> ChunkService::CheckChunks(const CallContex
                                                                 const pb::CheckChunksRequest& request) {
   std::erase_if(min_fence_times_, [](const auto& entry) { return entry.second <= GetNow(); });
   for (const Fid fid : request.uploading_fids()) min_fence_times_[fid] = GetNow() + kFenceDelay;
+  if ((request.fence() || request.fenced_placement_version() != 0) && context.role != kDataRole)
+    co_return Status(pb::NOT_PERMITTED, "only a data node may fence chunks");
+  FIRN_CO_RETURN_IF_ERROR(co_await FencePlacements(request.fenced_placement_version()));
   if (request.fence()) {
-    if (context.role != kDataRole) co_return Status(pb::NOT_PERMITTED, "only a data node may fence chunks");
     pb::Command command;
     for (const pb::ChunkId& chunk : request.chunks()) {
       if (!min_fence_times_.contains(chunk.fid()) && CanFenceChunk(core_.GetState(), ChunkId::FromProto(chunk)))
@@ -102,6 +104,16 @@ Task<Result<pb::CheckChunksResponse>> ChunkService::CheckChunks(const CallContex
   };
   co_await core_.ConfirmReads(read_garbage);
   co_return response;
+}
+
+Task<Status> ChunkService::FencePlacements(uint64_t placement_version) {
+  if (placement_version <= core_.GetState().header().fenced_placement_version()) co_return Status();
+  if (GetFeatureLevel(core_.GetRouter().GetMap()) < kFormat5Level)
+    co_return Status(pb::UNAVAILABLE,
+                     fmt::format("shard {} is below feature level {}", core_.GetShardId(), kFormat5Level));
+  pb::Command command;
+  command.set_fence_placements(placement_version);
+  co_return (co_await core_.Execute(std::move(command))).status();
 }
 
 Task<> ChunkService::TrimEvents() {

@@ -19,6 +19,7 @@ class ChunkService {
   Task<Result<pb::CheckChunksResponse>> CheckChunks(const CallContext& context, const pb::CheckChunksRequest& request);
 
  private:
+  Task<Status> FencePlacements(uint64_t placement_version);
   Task<> TrimEvents();
 
   LeaderCore& core_;

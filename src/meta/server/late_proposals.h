@@ -14,17 +14,22 @@
 
 namespace firn::meta {
 
-// The log entries that are still uncommitted when their callers are about to time out. Reads of what they change wait
-// for them, so that a check after that timeout shows the final outcome.
+// The leases that a mutation or a prepare may change.
+std::vector<pb::Lease> ListChangedLeases(const pb::Command& command);
+
+// The log entries that are still uncommitted when their callers are about to time out, or in a stalled log, where their
+// mounts may die. Reads of what they change wait for them, so that a check after the call shows the final outcome.
 class LateProposals {
  public:
-  // Returns the leases that `command`, the entry at `index`, may change.
+  // Returns ListChangedLeases for `command`, the entry at `index`.
   const std::vector<pb::Lease>& Add(uint64_t index, const pb::Command& command);
   void Remove(uint64_t index);
 
   bool HasOverlap(std::span<const pb::Lease> leases) const;
   // Returns false at `deadline`.
   Task<bool> WaitForRemoval(TimePoint deadline) { co_return co_await removed_.Wait(deadline); }
+  // The same for all present entries, for a reader that cannot name what it reads.
+  Task<bool> WaitForAll(TimePoint deadline);
 
  private:
   std::map<uint64_t, std::vector<pb::Lease>> changed_leases_;  // By log index.

@@ -18,10 +18,8 @@ constexpr Duration kReadLeaseTimeout = 500ms;
 // Bounded, so that holding back a transaction is never an edge in a cycle of waits.
 constexpr Duration kMaxYieldDuration = 100ms;
 
-// Lets the revocations of a late proposal arrive before its caller times out.
-constexpr Duration kLateProposalMargin = 1s;
-// A caller with a short timeout makes no entry late that commits at the usual speed.
-constexpr Duration kMinLateProposalAge = 100ms;
+// A log that applies no entry for this long is stalled. Under overload it is only behind.
+constexpr Duration kLogStallDuration = 500ms;
 
 void AppendAddedNames(const Steps& steps, std::vector<pb::Lease>& names) {
   for (const pb::Step& step : steps) {
@@ -98,6 +96,22 @@ Task<Status> LeaderCore::ConfirmLeadership() {
   co_return Status();
 }
 
+Task<Status> LeaderCore::WaitForLateProposals() {
+  if (co_await late_proposals_.WaitForAll(GetNow() + kRequestTimeout)) co_return Status();
+  co_return Status(pb::UNAVAILABLE,
+                   fmt::format("the log of shard {} has not committed a change in time", GetShardId()));
+}
+
+void LeaderCore::RecordRead(uint64_t session_id, std::span<const pb::Lease> leases, const pb::Handle& handle) {
+  const auto session = GetStoredSessions().GetSessions().find(session_id);
+  if (session != GetStoredSessions().GetSessions().end())
+    accesses_.Record(ListAccesses(leases, handle), session->second.record.client_id(), GetNow());
+}
+
+TimePoint LeaderCore::FindLatestConflict(const pb::Command& command, TimePoint start_time) const {
+  return accesses_.FindLatestConflict(ListAccesses(command), GetRequester(command).origin.client_id(), start_time);
+}
+
 bool LeaderCore::CanServeReads() { return sessions_.IsGracePeriodOver() && resources_.replica.HasReadLease(); }
 
 Task<Status> LeaderCore::WaitUntilReadsCanBeServed() {
@@ -119,10 +133,13 @@ Task<> LeaderCore::WaitForRevocations(pb::Lease lease) {
 
 Task<Result<LeaderCore::Applied>> LeaderCore::Propose(pb::Command& command, TimePoint deadline) {
   for (bool has_waited = false;; has_waited = true) {
+    // A vote waits for the revocations of its prepare by itself.
+    if (command.has_mutate() && GetNow() >= GetLateTime(command) && GetNow() < GetCallerDeadline(command))
+      co_await RevokeAhead(command);
     if (!command.has_history() && !command.has_recovery() && !command.has_compare_records())
       FIRN_CO_RETURN_IF_ERROR(CheckHistory());
-    const TimePoint caller_deadline = GetCallerDeadline(command);
-    if (GetNow() >= caller_deadline) co_return Status(pb::UNAVAILABLE, "the request's deadline has passed");
+    if (GetNow() >= GetCallerDeadline(command)) co_return Status(pb::UNAVAILABLE, "the request's deadline has passed");
+    if (IsOvertaken(command)) co_return MakeOvertakenStatus();
     command.set_time(GetWallTime());
     // This node's map may be older than that of an earlier leader.
     const FeatureLevel level = GetFeatureLevel(resources_.router.GetMap());
@@ -131,16 +148,37 @@ Task<Result<LeaderCore::Applied>> LeaderCore::Propose(pb::Command& command, Time
     if (!index.ok()) co_return index.status();
     Proposal& proposal = proposals_[*index];
     proposal.added_names = ListAddedNames(command);
-    for (const pb::Lease& name : proposal.added_names) sessions_.AnnounceName(name, GetRequester(command).origin);
+    const pb::Origin origin = GetRequester(command).origin;
+    for (const pb::Lease& name : proposal.added_names) sessions_.AnnounceName(name, origin);
+    accesses_.Record(ListAccesses(command), origin.client_id(), GetNow());
     const Future<Applied> future = proposal.applied;
-    std::optional<Applied> timely =
-        co_await future.TakeUntil(caller_deadline == kNoDeadline ? kNoDeadline
-                                                                 : std::max(caller_deadline - kLateProposalMargin,
-                                                                            GetNow() + kMinLateProposalAge));
+    std::optional<Applied> timely = co_await WaitWhileTimely(command, future);
     if (!timely) sessions_.Revoke(late_proposals_.Add(*index, command), {}, {});
     Applied applied = timely ? std::move(*timely) : co_await future.Take();
     if (applied.result.blocking_intent() == 0) co_return applied;
     FIRN_CO_RETURN_IF_ERROR(co_await WaitForIntent(applied.result.blocking_intent(), deadline, has_waited));
+  }
+}
+
+TimePoint LeaderCore::GetLateTime(const pb::Command& command) const {
+  return GetCallerDeadline(command) - RevocationQueue::AddServerMargin(sessions_.GetSessionLeaseDuration());
+}
+
+Task<> LeaderCore::RevokeAhead(const pb::Command& command) {
+  const pb::Origin origin = GetRequester(command).origin;
+  for (const pb::Lease& name : ListAddedNames(command)) sessions_.AnnounceName(name, origin);
+  const std::vector<pb::Lease> leases = ListChangedLeases(command);
+  co_await PendingChange::WaitUntilVisible(sessions_.Revoke(leases, leases, {.origin = origin}));
+}
+
+Task<std::optional<LeaderCore::Applied>> LeaderCore::WaitWhileTimely(const pb::Command& command,
+                                                                     Future<Applied> applied) {
+  if (!command.has_deadline_ns()) co_return co_await applied.Take();
+  const TimePoint late_time = GetLateTime(command);
+  while (true) {
+    const uint64_t applied_index = GetAppliedIndex();
+    std::optional<Applied> result = co_await applied.TakeUntil(std::min(late_time, GetNow() + kLogStallDuration));
+    if (result || GetNow() >= late_time || GetAppliedIndex() == applied_index) co_return result;
   }
 }
 

@@ -11,6 +11,7 @@
 #include "meta/recovery/snapshot_table.h"
 #include "meta/server/late_proposals.h"
 #include "meta/server/read_confirmer.h"
+#include "meta/server/recent_accesses.h"
 #include "meta/server/storage_witness.h"
 #include "meta/state/history.h"
 #include "meta/state_machine.h"
@@ -20,6 +21,17 @@ namespace firn::meta {
 
 inline TimePoint GetCallerDeadline(const pb::Command& command) {
   return command.has_deadline_ns() ? TimePoint(Duration(command.deadline_ns())) : kNoDeadline;
+}
+
+// Another client's conflicting access after this time overtakes `command`; see RecentAccesses.
+inline TimePoint GetCallerTime(const pb::Command& command) {
+  return command.has_caller_time_ns() ? TimePoint(Duration(command.caller_time_ns())) : kNoDeadline;
+}
+
+// The detail of the UNAVAILABLE with which such a command fails.
+inline constexpr uint64_t kOvertaken = 1;
+inline Status MakeOvertakenStatus() {
+  return {pb::UNAVAILABLE, "another client has overtaken the request", kOvertaken};
 }
 
 // What a shard provides to its leader for one term.
@@ -33,8 +45,8 @@ struct ShardResources {
   const bool& is_reserve_exhausted;
 };
 
-// Connects the log to the leader's soft state: proposes commands, revokes leases as they are applied, and decides when
-// a reply may be sent.
+// Connects the log to the leader's soft state: proposes commands, revokes leases as they are applied, and decides
+// when a reply may be sent.
 class LeaderCore final : public LeaderContext {
  public:
   struct Applied {
@@ -52,6 +64,7 @@ class LeaderCore final : public LeaderContext {
   uint64_t GetTerm() const override { return term_; }
   const ShardState& GetState() const override { return resources_.state_machine.GetState(); }
   Task<Status> ConfirmLeadership() override;
+  Task<Status> WaitForLateProposals() override;
   Status CheckHistory() const override;
   bool IsDisputed() const override { return resources_.replica.IsDisputed(); }
   Task<> ConfirmReads(FunctionRef<void()> read) override { return read_confirmer_.ConfirmReads(read); }
@@ -81,6 +94,14 @@ class LeaderCore final : public LeaderContext {
     sessions_.RecordReader(session_id, fid);
   }
 
+  // For a read of `leases` by a client's session, which may also have opened `handle`.
+  void RecordRead(uint64_t session_id, std::span<const pb::Lease> leases, const pb::Handle& handle);
+  // See RecentAccesses::FindLatestConflict.
+  TimePoint FindLatestConflict(const pb::Command& command, TimePoint start_time) const;
+  bool IsOvertaken(const pb::Command& command) const {
+    return command.has_caller_time_ns() && FindLatestConflict(command, GetCallerTime(command)) != TimePoint::min();
+  }
+
   pb::LeaderTime GetLeaderTime() const;
   // Also true for a time of another term.
   bool HasPassed(const pb::LeaderTime& time) const;
@@ -92,12 +113,12 @@ class LeaderCore final : public LeaderContext {
   Task<Status> WaitUntilReadsCanBeServed();
 
   // Proposes `command` and waits until it is applied. If it meets an intent, waits for that intent to end and
-  // proposes it again, until `deadline`. It proposes nothing after the command's own deadline_ns. After an error
-  // the command has had no effect and will have none.
+  // proposes it again, until `deadline`. It proposes nothing after the command's own deadline_ns, or once it
+  // IsOvertaken. After an error the command has had no effect and will have none.
   Task<Result<Applied>> Propose(pb::Command& command, TimePoint deadline);
 
-  // Waits until the intent `index` has ended. For a waiter that has already waited for another intent, new transactions
-  // on the same inodes are held back meanwhile, so that a stream of them cannot starve it.
+  // Waits until the intent `index` has ended. For a waiter that has already waited for another intent, new
+  // transactions on the same inodes are held back meanwhile, so that a stream of them cannot starve it.
   Task<Status> WaitForIntent(uint64_t index, TimePoint deadline, bool has_waited);
   Task<> YieldToIntentWaiters(const Steps& steps);
   bool IsIntentAwaited(uint64_t index) const { return intent_ends_.contains(index); }
@@ -120,6 +141,12 @@ class LeaderCore final : public LeaderContext {
     std::vector<pb::Lease> added_names;
   };
 
+  // From this time on, a client that is silent may keep its leases beyond the caller's deadline.
+  TimePoint GetLateTime(const pb::Command& command) const;
+  // Waits until no cache has what `command` changes.
+  Task<> RevokeAhead(const pb::Command& command);
+  // Returns nothing once the entry of `command` is late; see LateProposals.
+  Task<std::optional<Applied>> WaitWhileTimely(const pb::Command& command, Future<Applied> applied);
   Task<> LogGracePeriod();
   Task<> ExpireSessions();
   Task<> UpdateSessions(pb::SessionUpdates updates);
@@ -134,6 +161,7 @@ class LeaderCore final : public LeaderContext {
   StorageWitness witness_{GetState()};
   LateProposals late_proposals_;
   RecentChangeTable recent_changes_;
+  RecentAccesses accesses_;
   std::map<uint64_t, Proposal> proposals_;    // By log index.
   std::map<uint64_t, Notifier> intent_ends_;  // By intent.
   absl::btree_multiset<Fid> awaited_fids_;

@@ -109,6 +109,7 @@ LeaderDispatcher<Component> MetaReactor::MakeDispatcher(Selector get_component) 
               FIRN_RETURN_IF_ERROR((*leader)->core.CheckHistory());
             }
             Route route{&std::invoke(get_component, **leader), &(*leader)->request_tasks};
+            route.leader = &(*leader)->core;
             // A cold start must hear of the witnesses whatever the store holds.
             if constexpr (!std::is_same_v<Component, HistoryService>)
               route.read_confirmer = &(*leader)->core.GetReadConfirmer();
@@ -133,7 +134,7 @@ void MetaReactor::RegisterMethods() {
   reads.Register(methods::kReadDirectory, &ReadService::ReadDirectory);
 
   auto deletions = MakeDispatcher<DeletionService>(&Leader::deletions);
-  deletions.Register(methods::kListDeleted, &DeletionService::ListDeleted);
+  deletions.RegisterQuery(methods::kListDeleted, &DeletionService::ListDeleted);
   deletions.Register(methods::kFlushUndeleteMarks, &DeletionService::FlushUndeleteMarks);
 
   MakeDispatcher<LockService>(&Leader::locks).Register(methods::kTestLock, &LockService::Test);
@@ -194,12 +195,12 @@ void MetaReactor::RegisterMethods() {
   inspection.Register(methods::kListClients, &InspectionService::ListClients);
   inspection.Register(methods::kScanShard, &InspectionService::ScanShard);
   inspection.Register(methods::kGetLayout, &InspectionService::GetLayout);
-  MakeDispatcher<QueryService>(&Leader::queries).Register(methods::kRunQuery, &QueryService::RunQuery);
+  MakeDispatcher<QueryService>(&Leader::queries).RegisterQuery(methods::kRunQuery, &QueryService::RunQuery);
 
   auto change_log = MakeDispatcher<ChangeLogService>(&Leader::change_log);
   change_log.Register(methods::kChangeConsumers, &ChangeLogService::ChangeConsumers);
   change_log.Register(methods::kConfigureChangeLog, &ChangeLogService::Configure);
-  change_log.Register(methods::kReadChanges, &ChangeLogService::ReadChanges);
+  change_log.RegisterQuery(methods::kReadChanges, &ChangeLogService::ReadChanges);
   change_log.Register(methods::kFindPastNames, &ChangeLogService::FindPastNames);
 
   auto classes = MakeDispatcher<ClassRegistryService>(&Leader::class_registry);
@@ -211,7 +212,7 @@ void MetaReactor::RegisterMethods() {
   MakeDispatcher<SweepService>(&Leader::sweeps).Register(methods::kSweep, &SweepService::Sweep);
 
   auto usage = MakeDispatcher<quota::UsageService>(&Leader::usage);
-  usage.Register(methods::kListUsage, &quota::UsageService::ListUsage);
+  usage.RegisterQuery(methods::kListUsage, &quota::UsageService::ListUsage);
   usage.Register(methods::kCheckQuotas, &quota::UsageService::CheckQuotas);
   MakeDispatcher<ProjectPropagator>(&Leader::projects)
       .Register(methods::kInheritProject, &ProjectPropagator::InheritProject);

@@ -27,10 +27,14 @@ class MutationService {
  private:
   using RequestKey = std::pair<uint64_t, uint64_t>;  // Session id and request id.
 
+  bool HasExpired(const CallContext& context, const pb::MutateRequest& request) const;
+  // Makes a client that is alive repeat its request.
+  pb::MutateResponse MakeRejection(bool is_overtaken) const;
   uint64_t GetMaxInlineFileSize() const;
   Status ValidateRequest(const pb::MutateRequest& request) const;
   // For a change of the content or the attributes of `fid`; see pb::WriteMode.
-  Task<Result<LeaderCore::Applied>> RecallAndExecute(Fid fid, pb::Command& command, uint32_t age_ms);
+  Task<Result<LeaderCore::Applied>> RecallAndExecute(Fid fid, pb::Command& command, uint32_t age_ms,
+                                                     TimePoint start_time);
   // See SessionTable::CheckConflictingUses. Any other change follows an open for writing.
   Result<std::optional<TimePoint>> CheckTruncationByPath(const pb::MutateCommand& command, TimePoint start_time);
   void RecordAppendAsRead(uint64_t session_id, Fid fid);

@@ -39,7 +39,7 @@ bool CountVotes(SnapshotTable& snapshots, const std::vector<Result<pb::PrepareRe
 
 }  // namespace
 
-Task<bool> TransactionCoordinator::TryParallelCommit(const pb::Command& command, TimePoint deadline) {
+Task<bool> TransactionCoordinator::TryParallelCommit(const pb::Command& command, Transaction& attempt) {
   const pb::MutateCommand& mutate = command.mutate();
   if (mutate.check_results().error() != pb::OK || !IsFileRemovalOrRename(mutate.steps())) co_return false;
 
@@ -53,6 +53,7 @@ Task<bool> TransactionCoordinator::TryParallelCommit(const pb::Command& command,
   if (!prepares.contains(core_.GetShardId())) co_return false;  // See ReadRenameTarget.
   pb::Command own_prepare;
   if (command.has_deadline_ns()) own_prepare.set_deadline_ns(command.deadline_ns());
+  if (command.has_caller_time_ns()) own_prepare.set_caller_time_ns(command.caller_time_ns());
   *own_prepare.mutable_prepare() = std::move(prepares.extract(core_.GetShardId()).mapped());
   pb::Staging& staging = *own_prepare.mutable_prepare()->mutable_staging();
   staging.set_session_id(mutate.session_id());
@@ -61,12 +62,15 @@ Task<bool> TransactionCoordinator::TryParallelCommit(const pb::Command& command,
   std::vector<Task<Result<pb::PrepareResponse>>> requests;
   for (auto& [shard, prepare] : prepares) {
     staging.add_shards(shard);
-    requests.push_back(RequestVote(shard, std::move(prepare), GetCallerDeadline(command), deadline));
+    requests.push_back(RequestVote(shard, std::move(prepare), GetCallerDeadline(command), attempt.deadline));
   }
   requests.push_back(PrepareIntent(core_, own_prepare));
   std::vector<Result<pb::PrepareResponse>> votes = co_await WhenAll(std::move(requests));
   const Result<pb::PrepareResponse> own_vote = std::move(votes.back());
   votes.pop_back();
+  for (const Result<pb::PrepareResponse>& vote : votes) {
+    if (vote.ok()) attempt.RecordConflict(*vote);
+  }
 
   pb::Decision decision;
   *decision.mutable_transaction() = transaction.GetId();
@@ -78,7 +82,8 @@ Task<bool> TransactionCoordinator::TryParallelCommit(const pb::Command& command,
   }
   // The read lease shows that no later leader has yet asked the other shards, and found an intent missing.
   // A vote after the caller's deadline may be from a shard that has since shown the caller the old state.
-  if (has_passed && GetNow() < GetCallerDeadline(command) && (co_await core_.ConfirmLeadership()).ok()) {
+  if (has_passed && !attempt.IsOvertaken(command) && GetNow() < GetCallerDeadline(command) &&
+      (co_await core_.ConfirmLeadership()).ok()) {
     tasks_.Spawn(FinishParallelCommit(own_vote->intent().index(), std::move(decision), /*commit=*/true));
     co_return true;
   }

@@ -63,7 +63,8 @@ Task<Result<LeaderCore::Applied>> TransactionCoordinator::Run(pb::Command& comma
   Transaction transaction{.deadline = GetNow() + kTransactionTimeout};
   if (IsChangeLogEnabled(core_.GetState()))
     DescribeChanges(core_.GetStoredSessions().GetChangeAuthor(mutate), *mutate.mutable_steps());
-  if (co_await TryParallelCommit(command, transaction.deadline)) co_return LeaderCore::Applied();
+  if (!core_.IsOvertaken(command) && co_await TryParallelCommit(command, transaction)) co_return LeaderCore::Applied();
+  if (transaction.IsOvertaken(command) || core_.IsOvertaken(command)) co_return MakeOvertakenStatus();
 
   const UndecidedTransaction undecided(*this);
   *transaction.decision.mutable_transaction() = undecided.GetId();
@@ -71,7 +72,9 @@ Task<Result<LeaderCore::Applied>> TransactionCoordinator::Run(pb::Command& comma
   Status prepared = co_await PrepareDirectoryMove(transaction, mutate.steps(), ticket);
   if (prepared.ok()) prepared = co_await PrepareRemoteSteps(transaction, *mutate.mutable_steps());
   Result<LeaderCore::Applied> applied = pb::UNAVAILABLE;
-  if (prepared.ok()) {
+  if (prepared.ok() && transaction.IsOvertaken(command)) {
+    applied = MakeOvertakenStatus();
+  } else if (prepared.ok()) {
     *mutate.mutable_check_results() = transaction.prepare.check_results();
     transaction.decision.set_coordinator_index(core_.GetAppliedIndex() + 1);
     if (mutate.check_results().has_removals()) {
@@ -123,6 +126,7 @@ Task<Status> TransactionCoordinator::Prepare(Transaction& transaction, ShardId s
   }
   FIRN_CO_RETURN_IF_ERROR(response);
   core_.GetSnapshots().HandleMessage(*response);
+  transaction.RecordConflict(*response);
   *transaction.decision.add_intents() = response->intent();
   *transaction.prepare.mutable_check_results() = std::move(*response->mutable_check_results());
   co_return Status();

@@ -66,12 +66,19 @@ class TransactionCoordinator {
     std::optional<pb::IntentId> move_lock;
     std::set<Fid> moving_directories;  // Of the earlier move locks that outlasted their exclusive time.
     TimePoint deadline;
+    TimePoint conflict_time = TimePoint::min();  // At least that of each PrepareResponse.conflict_age_ns.
+
+    void RecordConflict(const pb::PrepareResponse& vote) {
+      if (vote.has_conflict_age_ns())
+        conflict_time = std::max(conflict_time, GetNow() - Duration(vote.conflict_age_ns()));
+    }
+    bool IsOvertaken(const pb::Command& command) const { return conflict_time > GetCallerTime(command); }
   };
 
   pb::PrepareRequest MakePrepareRequest(const pb::TransactionId& id, const pb::Command& command) const;
 
   // Returns true if the change is committed, and false if this attempt has had no effect and will have none.
-  Task<bool> TryParallelCommit(const pb::Command& command, TimePoint deadline);
+  Task<bool> TryParallelCommit(const pb::Command& command, Transaction& attempt);
   // `shard` takes no intent after `caller_deadline`, when it may have shown the caller the old state.
   Task<Result<pb::PrepareResponse>> RequestVote(ShardId shard, pb::PrepareRequest prepare, TimePoint caller_deadline,
                                                 TimePoint deadline);

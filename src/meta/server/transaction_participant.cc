@@ -54,6 +54,8 @@ Task<Result<pb::PrepareResponse>> TransactionParticipant::Prepare(const CallCont
   if (MoveLockQueue::IsMoveLock(command.prepare())) co_return co_await move_lock_queue_.Acquire(command);
   Result<pb::PrepareResponse> response = co_await PrepareIntent(core_, command);
   FIRN_CO_RETURN_IF_ERROR(response);
+  if (const TimePoint time = core_.FindLatestConflict(command, GetNow() - kRequestTimeout); time != TimePoint::min())
+    response->set_conflict_age_ns((GetNow() - time).count());
   *response->mutable_leader_time() = core_.GetLeaderTime();
   co_return response;
 }

@@ -12,6 +12,17 @@ bool IsInTemporaryFile(const pb::Inode& inode, const ChunkId& chunk) {
   return chunk.epoch != 0 && chunk.epoch == inode.hsm().temporary_epoch();
 }
 
+// Replaces the record of a removed chunk, if it has one, by a fence of its epoch.
+void FenceRemovedChunk(ShardState& state, const ChunkId& chunk) {
+  std::string key = MakeKey(Table::kRemovedChunk, chunk);
+  if (!state.Get(key)) return;
+  state.Delete(std::move(key));
+  std::optional<pb::Inode> inode = state.GetInode(chunk.fid);
+  if (!inode || chunk.epoch < inode->min_write_epoch()) return;
+  inode->set_min_write_epoch(chunk.epoch + 1);
+  state.PutInode(*inode);
+}
+
 }  // namespace
 
 void CollectOrphans(ShardState& state, const pb::FidList& orphans) {
@@ -65,7 +76,10 @@ void FencePlacements(ShardState& state, uint64_t placement_version) {
 void TrimChunkEvents(ShardState& state, uint64_t sequence) {
   pb::ShardHeader& header = state.mutable_header();
   while (header.first_chunk_event() < std::min(sequence, header.next_chunk_event())) {
-    state.Delete(MakeKey(Table::kChunkEvent, header.first_chunk_event()));
+    std::string key = MakeKey(Table::kChunkEvent, header.first_chunk_event());
+    const std::optional<pb::ChunkEvent> event = state.GetRecord<pb::ChunkEvent>(key);
+    if (event && event->is_removed()) FenceRemovedChunk(state, ChunkId::FromProto(event->chunk()));
+    state.Delete(std::move(key));
     header.set_first_chunk_event(header.first_chunk_event() + 1);
   }
 }

@@ -20,7 +20,7 @@ bool CanFenceChunk(const ShardState& state, const ChunkId& chunk);
 // Rejects future commits of chunks that were stored under a placement below `placement_version`.
 void FencePlacements(ShardState& state, uint64_t placement_version);
 
-// Deletes the chunk events below `sequence`.
+// Deletes the chunk events below `sequence`, and fences the epochs of the chunks that they remove.
 void TrimChunkEvents(ShardState& state, uint64_t sequence);
 
 }  // namespace firn::meta

@@ -386,6 +386,11 @@ void ShardState::FinishChunkReferences() {
     }
     if (stored_count && count != 0) continue;
     inventory_.RecordChunkChange(chunk, /*is_referenced=*/count != 0);
+    if (count == 0 && rules::kRemovedChunksAreFenced.AppliesTo(entry_version_)) {
+      // A fence of its epoch would also refuse the chunks that are being stored now, so that waits for TrimChunkEvents.
+      const std::shared_ptr<const pb::Inode> inode = GetSharedInode(chunk.fid);
+      if (inode && chunk.epoch >= inode->min_write_epoch()) Put(MakeKey(Table::kRemovedChunk, chunk), "");
+    }
 
     pb::ChunkEvent event;
     *event.mutable_chunk() = chunk.ToProto();

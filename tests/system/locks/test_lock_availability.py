@@ -22,7 +22,6 @@ def try_lock(path):
         return get_errno(fcntl.flock, file, fcntl.LOCK_EX | fcntl.LOCK_NB)
 
 
-@reproduces_open_bug("a killed writer keeps its lock while its mount reaches no data node", is_slow=True)
 def test_lock_ends_with_its_holder_while_the_data_nodes_are_paused(cluster):
     def lock_and_write():
         descriptor = os.open(cluster.mounts[0] / "file", os.O_RDWR)

@@ -64,7 +64,6 @@ def receive_notification(receiver, name):
             return values[name]
 
 
-@reproduces_open_bug("after a reload, systemd stops the mount with an immediate SIGKILL, which loses buffered writes")
 def test_service_stop_after_a_reload_stores_buffered_writes(cluster):
     """With KillMode=mixed, systemd does not wait for a main process that was another process's child at MAINPID=."""
     unit = dict(line.split("=", 1) for line in UNIT_PATH.read_text().splitlines() if "=" in line)

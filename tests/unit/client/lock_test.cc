@@ -157,5 +157,21 @@ TEST_F(ClientTest, XattrsAreServedFromCache) {
   EXPECT_EQ(CountRequests(second_, second_->GetXattr(root_, fid, "user.key")), 0);
 }
 
+TEST_F(LockTest, LockOfAClosedFileEndsWithoutDataNodes) {
+  const Fid fid = CreateFile(first_, "file");
+  const FileHandle holder = Open(first_, fid);
+  const FileHandle waiter = Open(second_, fid);
+  EXPECT_OK(Run(first_, AcquireLock(*first_.client, holder, 1)));
+  for (sim::Process* node : data_nodes_) node->Pause();
+  EXPECT_OK(Run(first_, first_->Write(holder, 0, MakeContent(100 * kKiB))));
+  const auto lock = world_.Start(*second_.process, AcquireLock(*second_.client, waiter, 1));
+  EXPECT_EQ(Run(first_, first_->Close(holder)).code(), pb::TIMED_OUT);
+  ASSERT_TRUE(world_.RunUntil([&] { return lock->has_value(); }, 20s));
+  EXPECT_OK(**lock);
+  for (sim::Process* node : data_nodes_) node->Resume();
+  world_.RunFor(20s);
+  EXPECT_EQ(ReadFile(second_, fid), "");
+}
+
 }  // namespace
 }  // namespace firn

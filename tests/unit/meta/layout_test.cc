@@ -93,6 +93,22 @@ TEST_F(LayoutTest, FencedChunkCannotBeCommittedButALaterEpochCan) {
   EXPECT_EQ(Commit(MakeChunkId(), 0, 10), pb::OK);
 }
 
+TEST_F(LayoutTest, RemovedChunkCannotBeCommittedAgain) {
+  const ChunkId removed = MakeChunkId();
+  const ChunkId concurrent = MakeChunkId();
+  ASSERT_EQ(Commit(removed, 0, 10), pb::OK);
+  ASSERT_EQ(Truncate(0), pb::OK);
+  EXPECT_EQ(Commit(removed, 0, 10), pb::EPOCH_FENCED);
+  EXPECT_EQ(Commit(concurrent, 0, 10), pb::OK);
+
+  pb::Command trim;
+  trim.set_trim_chunk_events(UINT64_MAX);
+  Apply(trim);
+  EXPECT_FALSE(machine.GetState().Get(MakeKey(Table::kRemovedChunk, removed)));
+  EXPECT_EQ(Commit(removed, 0, 10), pb::EPOCH_FENCED);
+  EXPECT_EQ(Commit(MakeChunkId(), 0, 10), pb::OK);
+}
+
 TEST_F(LayoutTest, OrphanKeepsItsChunksUntilItIsCollected) {
   const ChunkId chunk = MakeChunkId();
   ASSERT_EQ(Commit(chunk, 0, 10), pb::OK);

@@ -52,6 +52,9 @@ class PlannerTest : public testing::Test {
       heartbeat.set_map_version(map.version());
       heartbeat.set_settled_placement_version(node.role() == kDataRole ? map.chunk_placement_version()
                                                                        : map.archive_placement_version());
+      heartbeat.set_capacity_bytes(kGiB);
+      if (!nodes_before_fence.contains(node.id()))
+        heartbeat.set_fenced_placement_version(map.fenced_placement_version());
       if (!dead_nodes.contains(node.id()) && !silent_nodes.contains(node.id()))
         health.heartbeats[node.id()] = &heartbeat;
     }
@@ -81,6 +84,7 @@ class PlannerTest : public testing::Test {
   pb::ClusterMap map;
   std::set<NodeId> dead_nodes;
   std::set<NodeId> silent_nodes;
+  std::set<NodeId> nodes_before_fence;
 
  private:
   std::map<NodeId, pb::Heartbeat> heartbeats_;
@@ -133,6 +137,18 @@ TEST_F(PlannerTest, TargetOfADrainCannotLeave) {
   EXPECT_EQ(SetState(1, pb::NODE_REMOVED).code(), pb::BUSY);
   Settle();
   EXPECT_TRUE(SetState(1, pb::NODE_REMOVED).ok());
+}
+
+TEST_F(PlannerTest, EarlierPlacementStaysUntilAllNodesHaveSeenItsFence) {
+  CreateMap({});
+  map.set_feature_level(kFormat5Level);
+  nodes_before_fence = {AddNode(kDataRole)};
+  Settle();
+  EXPECT_EQ(map.fenced_placement_version(), map.chunk_placement_version());
+  EXPECT_EQ(map.chunk_placements_size(), 2);
+  nodes_before_fence.clear();
+  Settle();
+  EXPECT_EQ(map.chunk_placements_size(), 1);
 }
 
 TEST_F(PlannerTest, ChunksSpanDomainsAndAnAddedNodeReplacesOneReplica) {
