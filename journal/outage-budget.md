@@ -43,6 +43,12 @@ The budget ignores slow requests that succeed, so both queues remained for a slo
 program, so each got a holder. A series of slow lookups that find nothing counts as exclusive after 2 s; those 100 calls then end within 14.5 s. A successful request of 200 ms or more in a directory starts a probe
 of the parent. Failed ones do not: beside a dead shard, that probe would wait behind a stalled lookup and block the parent's other names.
 
+## Stalls on file data
+
+At first a `futimens` that waited for its file's upload counted as a stall. An independent model-written test paused two of three data nodes beside a stream of copies, and all calls on the healthy shards gave
+`EAGAIN` from the 21st to the 25th second. Changes of open files no longer count, because the waiters for a file's lock have their own bound. The second step can still fail healthy calls for up to 3.5 s, if
+requests on ever new names stall at a shard that answers its polls.
+
 ## Cost
 
 A request costs one hash and one insertion into an intrusive list; this was not timed. The second of two calls in one outage fails after 7 s instead of 10. For 0.5 s after an episode of 17 s or more, and up to 3 s while

@@ -76,7 +76,11 @@ void NotifyServiceManager(std::string_view message) {
   }
 }
 
-// It has this process's arguments, environment, log and control group.
+bool IsKernelOption(const std::string& argument) {
+  return argument.starts_with("--") && std::ranges::count(kKernelOptions, argument.substr(2), &KernelOption::name) > 0;
+}
+
+// It has this process's arguments, environment, log and control group. The kernel keeps its own options.
 Result<pid_t> StartSuccessor(const std::string& program) {
   std::vector<std::string> arguments = {program, "mount", "--takeover"};
   std::ifstream command_line("/proc/self/cmdline");
@@ -85,7 +89,7 @@ Result<pid_t> StartSuccessor(const std::string& program) {
   while (std::getline(command_line, argument, '\0')) {
     if (argument == "--ready-fd") {
       std::getline(command_line, argument, '\0');
-    } else if (argument != "--takeover" && !argument.starts_with("--ready-fd=")) {
+    } else if (argument != "--takeover" && !argument.starts_with("--ready-fd=") && !IsKernelOption(argument)) {
       arguments.push_back(argument);
     }
   }

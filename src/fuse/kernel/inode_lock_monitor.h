@@ -65,6 +65,7 @@ class InodeLockMonitor {
   // For how long such requests have failed one after another, until just now.
   Duration GetFailureDuration(Fid fid) const;
 
+  bool IsOpen(Fid fid) const { return page_cache_.files.IsOpen(fid); }
   // Whether a call of `thread` might have to wait for the lock of `fid`.
   bool MayBeLocked(Fid fid, pid_t thread) const;
   // Measures whether the wait for it is long, during a lookup that holds the lock of `parent`.

@@ -169,6 +169,18 @@ def test_mount_helper_remounts_a_read_only_mount_writable(shared_cluster, tmp_pa
 
 
 @requires_root
+def test_reload_keeps_a_mount_read_only_without_its_flag(shared_cluster, tmp_path):
+    """The successor can be of release 0.4.0, which has no such flag."""
+    mount_point = tmp_path / "mount point"
+    with run_mount_helper(shared_cluster, tmp_path, "ro"):
+        shared_cluster.run_firn("mount", "--reload", mount_point)
+        pattern = re.compile(r"process (\d+) has taken the mount over")
+        (successor,) = wait_until(lambda: pattern.findall((tmp_path / "log").read_text()), "the successor's id")
+        assert b"--ro" not in Path(f"/proc/{successor}/cmdline").read_bytes().split(b"\0")
+        assert get_errno(os.mkdir, mount_point / "directory") == errno.EROFS
+
+
+@requires_root
 def test_mount_all_skips_a_mounted_directory(shared_cluster, tmp_path):
     """mount(8) finds the helper in /sbin, which a private mount namespace replaces."""
     (tmp_path / "fstab").write_text(f"firn {shared_cluster.mounts[0]} firn _netdev 0 0\n")

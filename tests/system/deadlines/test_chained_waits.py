@@ -11,7 +11,7 @@ from support import partition
 from support.errors import get_errno
 from support.marks import requires_root
 from support.partial_outage import ROOT_SHARD, choose_dead_shard, create_directory_on_shard
-from support.timed_calls import time_calls
+from support.timed_calls import CALL_TIMEOUT, time_calls
 from support.waiting import start_call
 
 STAT_COUNT = 20
@@ -74,3 +74,23 @@ def test_stats_of_an_absent_name_end_on_a_slow_link(stopped_cluster):
         for _ in range(100):
             calls.start_call(os.stat, cluster.mounts[0] / "absent", interval=0)
         assert set(calls.wait_for_errnos()) <= {errno.EAGAIN, errno.ENOENT}
+
+
+@pytest.mark.cluster_options(data_nodes=3, mounts=1)
+def test_calls_on_names_succeed_beside_copies_that_wait_for_data_nodes(cluster):
+    (mount,) = cluster.mounts
+
+    def copy_file(path):
+        with path.open("wb", buffering=0) as file:
+            file.write(bytes(200_000))
+            os.utime(file.fileno(), (1, 1))
+
+    copies = []
+    with cluster.pause(*cluster.list_processes("data")[:2]):
+        end_time = time.monotonic() + CALL_TIMEOUT
+        while time.monotonic() < end_time:
+            copies.append(start_call(get_errno, copy_file, mount / f"copy-{len(copies)}"))
+            os.mknod(mount / "empty")
+            os.unlink(mount / "empty")
+            time.sleep(0.5)
+    assert {errno.EAGAIN, errno.ETIMEDOUT} & {copy.result() for copy in copies}
