@@ -50,3 +50,5 @@ A file that was not archived since the backup leaves no evidence, and gets the w
 | A bind mount's FID came from its path in `mountinfo`, and was cached by the mount's id. That path is outdated after another host's rename, and the kernel reuses ids | Each search reads the node at the mount point. The path serves only for a mount point inside the same file system, where that would be a request to the mount itself |
 | A directory that awaited its class counted as moved, which also stopped a class below it, and for good if the class was removed | The walk skips it instead, and only while the class exists |
 | A moved successor passed for the first undelete, so each further file added a directory to the registry | The command remembers whether the record is a removal without a successor |
+| An undelete dropped a user's flags and pins, because they count toward a limit, and with them their protection | The file keeps only the protection, with the bit and the time that a release uses |
+| Any change of the registry dropped all deleted directories, so below level 10 one undelete lost the class of the next | They stay until the space is needed |

@@ -8,6 +8,6 @@
 
 **Fix.** The deletion record keeps the name of the class, and `firn undelete` applies it. Until then nothing below the directory expires. See [the design](../expiry-evidence.md#an-undeleted-directorys-class).
 
-**Cost.** Each `rmdir` reads the shard's copy of the registry. Below feature level 10 the class returns only if no class has changed since the removal, and an interrupted command loses it.
+**Cost.** Each `rmdir` reads the shard's copy of the registry. The registry keeps a deleted directory until it is full or the class is removed. Below feature level 10 an interrupted command loses the class.
 
 **Tests.** `test_classes.py::test_undeleted_directory_gets_its_class_again` and `ExpiryProtectionTest.UndeletedDirectoryIsExemptUntilItHasItsClass`.

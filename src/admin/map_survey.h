@@ -17,8 +17,9 @@ inline constexpr uint64_t kSkippedVersionCount = 1000;
 // not know. Gives the newest map to `network` and to the metadata nodes, which needs the certificate of one.
 //
 // If all nodes have lost their disks, that map is rebuilt from `backup_map`, which may be empty, and from the nodes of
-// `config`. Its feature level stays that of the running nodes.
-Task<Status> FindNewestMap(Network& network, const ClusterConfig& config, const pb::ClusterMap& backup_map);
+// `config`. Its feature level stays that of the running nodes. `backup_map` is null for a rollback, which may need the
+// old disk of a node that `config` marks as removed.
+Task<Status> FindNewestMap(Network& network, const ClusterConfig& config, const pb::ClusterMap* backup_map);
 
 // Waits until the same nodes have the map of `network`, or a newer one.
 Task<Status> WaitUntilStorageNodesHaveMap(Network& network, const ClusterConfig& config);

@@ -24,7 +24,7 @@ Task<Result<std::vector<ShardId>>> AcceptHistory(Network& network, const Cluster
   Context context(network, config, [](std::string_view, uint64_t, uint64_t) {});
   RecoveryRun run(context, report);
   const Result<RecoveryRun::Statuses> statuses = co_await run.FetchStatuses(
-      {.allows_empty_shards = allows_empty_shards, .uses_former_replicas = true}, pb::ClusterMap::default_instance());
+      {.allows_empty_shards = allows_empty_shards, .uses_former_replicas = true}, /*backup_map=*/nullptr);
   FIRN_CO_RETURN_IF_ERROR(statuses);
   std::vector<ShardId> halted_shards;
   for (const auto& [shard, status] : *statuses) {

@@ -15,7 +15,7 @@ std::vector<ShardId> RecoveryRun::ListUnfinishedShards() const {
 }
 
 Task<Result<RecoveryRun::Statuses>> RecoveryRun::FetchStatuses(OutdatedGroupPolicy policy,
-                                                               const pb::ClusterMap& backup_map) {
+                                                               const pb::ClusterMap* backup_map) {
   FIRN_CO_RETURN_IF_ERROR(co_await FindNewestMap(context_.GetNetwork(), context_.GetConfig(), backup_map));
   FIRN_CO_RETURN_IF_ERROR(co_await RestartOutdatedGroups(context_.GetNetwork(), context_.GetConfig(), policy));
   FIRN_CO_RETURN_IF_ERROR(co_await context_.FetchLatestMap());

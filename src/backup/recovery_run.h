@@ -29,7 +29,7 @@ class RecoveryRun {
 
   // Finds the newest cluster map, and restarts the groups that cannot elect a leader under it. Returns the status of
   // each shard once every storage node of that map has reported to it. `backup_map` is as for FindNewestMap.
-  Task<Result<Statuses>> FetchStatuses(OutdatedGroupPolicy policy, const pb::ClusterMap& backup_map);
+  Task<Result<Statuses>> FetchStatuses(OutdatedGroupPolicy policy, const pb::ClusterMap* backup_map);
 
   // Begins the recovery of `shard`, or takes it over, after which the commands of an earlier run have no effect.
   Task<Status> Begin(ShardId shard, pb::RecoveryCommand::Begin begin);

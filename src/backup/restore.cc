@@ -158,7 +158,7 @@ class Restorer {
   Task<Status> CheckShards() {
     const auto backup_map = ParseStored<pb::ClusterMap>(manifest_.cluster_map());
     const Result<RecoveryRun::Statuses> statuses =
-        co_await run_.FetchStatuses({.allows_empty_shards = true}, backup_map);
+        co_await run_.FetchStatuses({.allows_empty_shards = true}, &backup_map);
     FIRN_CO_RETURN_IF_ERROR(statuses);
     if (std::cmp_greater(manifest_.shards_size(), context_.GetShardCount())) {
       co_return Status(pb::NOT_PERMITTED,

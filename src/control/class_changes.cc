@@ -27,7 +27,9 @@ Task<Result<Fid>> FetchParentUntil(ShardRouter& router, Fid directory, TimePoint
   co_return response->directories(0).parent();
 }
 
-Task<> RemoveObsoleteRoots(ShardRouter& router, pb::ClassRegistry& registry) {
+// Below kFormat5Level only the registry has the class of a deleted directory, which an undelete applies again. So such
+// a record stays unless its space is needed, or its class is `removed_class`.
+Task<> RemoveObsoleteRoots(ShardRouter& router, pb::ClassRegistry& registry, std::string removed_class) {
   uint64_t max_period_ms = 0;
   for (const pb::ClassPolicy& policy : registry.classes())
     max_period_ms = std::max(max_period_ms, policy.delete_unused_after_ms());
@@ -42,7 +44,8 @@ Task<> RemoveObsoleteRoots(ShardRouter& router, pb::ClassRegistry& registry) {
     const pb::ClassRoot& root = registry.roots(index);
     const bool is_outdated =
         is_full && root.class_name().empty() && root.change_time_ms() + 2 * max_period_ms < GetNowMs();
-    if (is_outdated || (parents[index].ok() && *parents[index] == 0))
+    const bool is_deleted = parents[index].ok() && *parents[index] == 0;
+    if (is_outdated || (is_deleted && (is_full || root.class_name().empty() || root.class_name() == removed_class)))
       registry.mutable_roots()->DeleteSubrange(index, 1);
   }
 }
@@ -106,7 +109,7 @@ Task<Status> StoreChange(ShardRouter& router, Fid directory, const pb::ClassJob&
     Result<pb::ClassRegistry> registry = co_await FetchClassRegistry(router);
     FIRN_CO_RETURN_IF_ERROR(registry);
     const std::string previous = registry->SerializeAsString();
-    co_await RemoveObsoleteRoots(router, *registry);
+    co_await RemoveObsoleteRoots(router, *registry, job.remove());
     const Status edited = EditRegistry(job, directory, *registry);
     // The previous attempt may have succeeded, and lost its reply.
     if (is_repeat && edited.code() == pb::NOT_FOUND && !job.has_apply()) co_return Status();

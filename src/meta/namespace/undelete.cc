@@ -83,6 +83,16 @@ void CopyMetadata(const pb::Inode& source, pb::Inode& inode) {
   inode.set_has_deleted_links(source.has_deleted_links());
 }
 
+// The flags and pins that do not return still spare the file from expiry: a flag until the next change of the file's
+// flags, and a pin until its end.
+void KeepProtections(const pb::Inode& source, pb::Inode& inode) {
+  if ((source.hsm_flags() & kUserHsmFlags) != 0)
+    inode.set_hsm_flags(inode.hsm_flags() | pb::HSM_FORMER_USER_NO_ARCHIVE);
+  uint64_t end_ms = source.released_pin_end_ms();
+  for (const pb::Pin& pin : source.tiering().pins()) end_ms = std::max(end_ms, pin.stage_id() == 0 ? pin.end_ms() : 0);
+  inode.set_released_pin_end_ms(end_ms);
+}
+
 void SetReleasedContent(pb::ArchiveObject object, pb::Inode& inode) {
   inode.set_released_length(GetFileSize(object));
   inode.mutable_attributes()->set_size(inode.released_length());
@@ -111,6 +121,8 @@ ErrorCode FillCreation(const ShardState& state, const Intents& intents, const pb
   pb::Inode& inode = *step.mutable_inode();
   pb::Attributes& attributes = *inode.mutable_attributes();
   CopyMetadata(source, inode);
+  if (request.type() == S_IFREG && rules::kProtectionsAreKept.AppliesTo(state.entry_version()))
+    KeepProtections(source, inode);
   attributes.set_ctime(state.entry_time());
   const bool is_deleted_directory = request.type() == S_IFDIR && source.attributes().link_count() == 0;
   if (is_deleted_directory && state.entry_version() >= pb::COMMAND_VERSION_FORMAT_4)

@@ -146,7 +146,7 @@ void RecordLinkChangeForClasses(const ShardState& state, const pb::Step& change,
   if (!S_ISDIR(attributes.mode())) {
     if (change.change_links().added_parent() != 0) inode.clear_recovery_doubt();
   } else if (attributes.link_count() == 0) {
-    // The next change of the registry drops the directory's record.
+    // A full registry drops the directory's record.
     if (rules::kDirectoriesKeepTheirClass.AppliesTo(state.entry_version()))
       attributes.set_former_class(GetDirectoryClass(ReadClassRegistry(state), attributes));
   } else if (rules::kDirectoryRenamesAreTimed.AppliesTo(state.entry_version())) {

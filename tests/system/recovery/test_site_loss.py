@@ -54,14 +54,18 @@ def test_restore_uses_added_archive_nodes(cluster, is_backup_older):
     assert_same_bytes((cluster.mounts[0] / "file").read_bytes(), content)
 
 
-@pytest.mark.parametrize("role", ["meta", "data", "mover"])
-def test_restore_needs_no_removed_node(cluster, role):
+@pytest.mark.parametrize("is_backup_older", [False, True], ids=["in the backup", "after the backup"])
+@pytest.mark.parametrize("role", ["meta", "data", "archive"])
+def test_restore_needs_no_removed_node(cluster, role, is_backup_older):
+    if is_backup_older:
+        create_backup(cluster)
     add_node(cluster, role)
     run_command(cluster, "node", "drain", f"{role}-0", "--wait")
     cluster.kill(cluster.get_process(f"{role}-0"))
     run_command(cluster, "node", "remove", f"{role}-0")
     content = cluster.create_released_file("file", 100 * KIB)
-    create_backup(cluster)
+    if not is_backup_older:
+        create_backup(cluster)
     lose_all_disks(cluster)
 
     restore_backup(cluster)

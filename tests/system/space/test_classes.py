@@ -151,7 +151,10 @@ def test_expired_files_are_in_the_change_log_and_can_be_undeleted(cluster):
     assert {name: (scratch / name).read_bytes() for name in list_files(scratch)} == dict.fromkeys(names, b"content")
 
 
-def test_undeleted_directory_gets_its_class_again(cluster):
+@pytest.mark.parametrize("feature_level", [9, 10])
+def test_undeleted_directory_gets_its_class_again(stopped_cluster, feature_level):
+    cluster = stopped_cluster
+    cluster.start_all(feature_level=feature_level)
     scratch = cluster.mounts[0] / "scratch"
     write_files(scratch, "keep/old")
     keep = apply_class(cluster, scratch / "keep", "keep")

@@ -31,6 +31,21 @@ class ExpiryProtectionTest : public ClassClusterTest {
     caller = previous_caller;
   }
 
+  // Both are for the entries of /scratch.
+  pb::DeletedName FindDeletedName(Fid fid) {
+    pb::ListDeletedRequest filter;
+    filter.set_fid(fid);
+    DeletedNameReader reader(client->GetRouter(), {scratch}, filter);
+    return world.Run(reader.ReadNext())->at(0).at(0);
+  }
+  Fid Undelete(const pb::DeletedName& name) {
+    pb::Undelete request;
+    request.set_parent(scratch);
+    request.set_type(name.attributes().mode() & S_IFMT);
+    *request.mutable_id() = name.id();
+    return world.Run(client->Undelete(caller, {request}, /*keeps_parent_mtime=*/false)).at(0).fid();
+  }
+
   // Expects `names` to stay for a whole period from now, and then to expire.
   void ExpectRestartedPeriod(Fid directory, std::initializer_list<std::string_view> names) {
     world.RunFor(kPeriod);
@@ -142,23 +157,34 @@ TEST_F(ExpiryProtectionTest, OutagesOfOtherShardsDoNotCount) {
   EXPECT_FALSE(HasName(root, "file"));
 }
 
+TEST_F(ExpiryProtectionTest, FlagsAndPinsOfAUserSpareAnUndeletedFile) {
+  pb::HsmFile flagged = MakeRequestFile(MakeFile(scratch, "flagged", "content"));
+  const pb::HsmFile pinned = MakeRequestFile(MakeFile(scratch, "pinned", "content"), kPinDuration);
+  ASSERT_EQ(RunRequest(pb::HSM_ARCHIVE, {flagged, pinned}), pb::OK);
+  flagged.set_set_flags(pb::HSM_NO_RELEASE);
+  RunRequestAs(kOwnerUid, pb::HSM_CHANGE_FLAGS, flagged);
+  RunRequestAs(kReaderUid, pb::HSM_RESTORE, pinned);
+  for (const char* name : {"flagged", "pinned"}) ASSERT_TRUE(world.Run(client->Unlink(caller, scratch, name)).ok());
+  Undelete(FindDeletedName(pinned.fid()));
+  flagged = MakeRequestFile(Undelete(FindDeletedName(flagged.fid())));
+  ApplyExpiry();
+  world.RunFor(2 * kExpiryTime);
+  EXPECT_TRUE(HasName(scratch, "pinned"));
+  flagged.set_clear_flags(pb::HSM_NO_RELEASE);
+  RunRequestAs(kOwnerUid, pb::HSM_CHANGE_FLAGS, flagged);
+  ExpectRestartedPeriod(scratch, {"flagged"});
+}
+
 // As after a `firn undelete` that has died before it could apply the class.
 TEST_F(ExpiryProtectionTest, UndeletedDirectoryIsExemptUntilItHasItsClass) {
   Fid keep = MakeDirectory(scratch, "keep", 3);
   SetAndApplyClass(MakePolicy("keep"), keep);
   for (int round = 0; round < 2; ++round) {
     ASSERT_TRUE(world.Run(client->RemoveDirectory(caller, scratch, "keep")).ok());
-    ApplyExpiry();  // Drops the record of the directory from the registry.
-    pb::ListDeletedRequest filter;
-    filter.set_fid(keep);
-    DeletedNameReader reader(client->GetRouter(), {scratch}, filter);
-    const pb::DeletedName name = world.Run(reader.ReadNext())->at(0).at(0);
+    ApplyExpiry();
+    const pb::DeletedName name = FindDeletedName(keep);
     EXPECT_EQ(name.attributes().former_class(), "keep");
-    pb::Undelete request;
-    request.set_parent(scratch);
-    request.set_type(S_IFDIR);
-    *request.mutable_id() = name.id();
-    keep = world.Run(client->Undelete(caller, {request}, /*keeps_parent_mtime=*/false)).at(0).fid();
+    keep = Undelete(name);
   }
   MakeFile(keep, "file");
   const Fid nested = MakeDirectory(keep, "nested", 1);
