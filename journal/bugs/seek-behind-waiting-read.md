@@ -12,8 +12,10 @@
 | Stop it if the descriptor is shared | Not possible. `/proc` does not show a file's reference count |
 | Search all threads for a blocked `lseek` every 5 s, while such a read waits. Chosen | The `lseek` ends after 5 s. A result lasts until the next search, so that further readers in front of it add nothing |
 
+The first search knew a descriptor by its device, and so missed one of an overlay. It now compares only the inode number.
+
 **Cost.** One read of `/proc` for each thread of the host every 5 s, while a `read` waits for a restore.
 
 **Left.** A reader that the mount may not trace keeps the lock. So does one whose call has already copied resident bytes of a partly released file, because stopping it would make its count short.
 
-**Test.** `test_seek_does_not_wait_behind_blocked_reads`.
+**Test.** `test_seek_does_not_wait_behind_blocked_reads`, and the two tests after it, of which the last is expected to fail.

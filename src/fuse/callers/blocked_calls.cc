@@ -28,10 +28,14 @@ struct statx ReadCachedStatus(const std::filesystem::path& path) {
   return status;
 }
 
+struct statx ReadCachedStatus(pid_t thread, uint64_t descriptor) {
+  return ReadCachedStatus(fmt::format("/proc/{}/fd/{}", thread, descriptor));
+}
+
 // The file of `descriptor`, or 0 if that is not on the mount.
 Fid FindFileOfDescriptor(pid_t thread, uint64_t descriptor, const std::filesystem::path& mount_point) {
   const struct statx mount = ReadCachedStatus(mount_point);
-  const struct statx file = ReadCachedStatus(fmt::format("/proc/{}/fd/{}", thread, descriptor));
+  const struct statx file = ReadCachedStatus(thread, descriptor);
   return file.stx_dev_major == mount.stx_dev_major && file.stx_dev_minor == mount.stx_dev_minor ? file.stx_ino : 0;
 }
 
@@ -151,6 +155,11 @@ Task<pid_t> FindProcess(pid_t thread) {
     return field == std::string::npos ? 0 : std::stoi(status.substr(field + kField.size()));
   };
   co_return (co_await RunBlockingUntil(GetNow() + kReadTimeout, read_process)).value_or(0);
+}
+
+Task<uint64_t> FindInodeNumber(pid_t thread, uint64_t descriptor) {
+  const auto read_number = [=]() -> uint64_t { return ReadCachedStatus(thread, descriptor).stx_ino; };
+  co_return (co_await RunBlockingUntil(GetNow() + kReadTimeout, read_number)).value_or(0);
 }
 
 Task<Fid> FindWrittenFile(pid_t thread, std::filesystem::path mount_point) {

@@ -31,6 +31,9 @@ Task<std::vector<BlockedCall>> SelectCallsOnNames(std::vector<BlockedCall> calls
 // The process of `thread`, or 0.
 Task<pid_t> FindProcess(pid_t thread);
 
+// The inode number that `descriptor` of `thread` shows, on any file system, or 0.
+Task<uint64_t> FindInodeNumber(pid_t thread, uint64_t descriptor);
+
 // The file of this mount to which `thread` is writing, or 0.
 Task<Fid> FindWrittenFile(pid_t thread, std::filesystem::path mount_point);
 

@@ -26,7 +26,7 @@ class PositionWaiters {
 
   const std::filesystem::path mount_point_;
   size_t reader_count_ = 0;
-  absl::flat_hash_set<Fid> found_fids_;  // By the latest search.
+  absl::flat_hash_set<uint64_t> found_inodes_;  // By the latest search.
   Notifier search_ended_;
   TaskScope search_;
 };

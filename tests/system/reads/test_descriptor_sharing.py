@@ -9,6 +9,7 @@ import time
 import pytest
 
 from support.files import MIB
+from support.marks import reproduces_open_bug, requires_root
 from support.timed_calls import CALL_TIMEOUT
 from support.waiting import start_blocking_call, start_call
 
@@ -84,3 +85,35 @@ def test_seek_does_not_wait_behind_blocked_reads(cluster, read_function):
     assert finished
     assert seek.result() == 0
     assert blocks == {content[index * BLOCK_SIZE :][:BLOCK_SIZE] for index in range(READER_COUNT)}
+
+
+def assert_seek_ends_behind_read(cluster, path):
+    with path.open("rb", buffering=0) as file:
+        with cluster.pause_archive():
+            read = start_call(os.read, file.fileno(), 3 * MIB)
+            cluster.wait_until_restoring(cluster.mounts[1] / "file")
+            seek = start_call(os.lseek, file.fileno(), 0, os.SEEK_CUR)
+            finished, _ = concurrent.futures.wait([seek], CALL_TIMEOUT)
+        assert read.result() == path.read_bytes()[: 3 * MIB]
+    assert finished
+
+
+@requires_root
+def test_seek_does_not_wait_behind_a_read_through_an_overlay(cluster, tmp_path):
+    cluster.create_released_file("file", 4 * MIB)
+    for name in ("empty", "overlay"):
+        (tmp_path / name).mkdir()
+    layers = f"lowerdir={cluster.mounts[0]}:{tmp_path / 'empty'}"
+    subprocess.run(["mount", "-t", "overlay", "overlay", "-o", layers, tmp_path / "overlay"], check=True)
+    try:
+        assert_seek_ends_behind_read(cluster, tmp_path / "overlay/file")
+    finally:
+        subprocess.run(["umount", "--lazy", tmp_path / "overlay"], check=True)
+
+
+@reproduces_open_bug("lseek waits for the restore behind a read that has copied resident bytes")
+def test_seek_does_not_wait_behind_a_read_of_a_partly_released_file(cluster):
+    cluster.create_released_file("file", 4 * MIB)
+    with (cluster.mounts[0] / "file").open("r+b") as file:
+        file.write(bytes(2 * MIB))
+    assert_seek_ends_behind_read(cluster, cluster.mounts[0] / "file")
