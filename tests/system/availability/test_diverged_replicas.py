@@ -79,6 +79,11 @@ def test_backup_has_the_records_that_only_the_leader_has_lost(cluster):
     path = cluster.mounts[0] / "file"
     path.touch()
     os.setxattr(path, "user.origin", b"run 17")
+
+    def count_applied_indexes():
+        return len({replica["applied_index"] for replica in cluster.get_status()["shards"][0]["replicas"]})
+
+    wait_until(lambda: count_applied_indexes() == 1, "the attribute in every replica's store")
     node = cluster.get_process("meta-0")
     cluster.kill(node)
     cluster.wipe(node)
