@@ -21,3 +21,4 @@ normally restarts none. It needs feature level 10, and adds a round of heartbeat
 
 Disks can also be replaced one after another without a new placement, and nobody repairs a restore's chunks meanwhile. Letting the holders ask their peers for repairs would
 lag behind `0 to repair`. Instead the mover reads one block of each chunk that it stored over 3 s earlier, before it completes, and starts again if one is gone.
+A mount's chunks are fenced after 15 s, unless a cold start has put them into quarantine. So the leader also refuses a chunk whose epoch is older than the committing session.

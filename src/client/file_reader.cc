@@ -4,6 +4,7 @@
 
 #include "common/retry_delays.h"
 #include "common/transient_errors.h"
+#include "data/replica_reader.h"
 
 namespace firn {
 namespace {
@@ -187,6 +188,7 @@ Task<Status> FileReader::WaitForRestore(Progress& progress, uint64_t offset, uin
 }
 
 Task<Status> FileReader::HandleChunkError(Status error, Progress& progress) {
+  error = DemoteUnconfirmedLoss(error);
   if (IsTransient(error.code())) {
     const TimePoint deadline = std::max(progress.io_deadline, progress.restore_deadline.value_or(TimePoint()));
     if (GetNow() >= deadline) co_return error;

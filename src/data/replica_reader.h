@@ -53,6 +53,12 @@ inline uint64_t GetPlacementVersion(const Network& network) {
 // The detail of a NOT_FOUND or CORRUPTED error if every replica has answered that it has no intact copy.
 inline constexpr uint64_t kAllReplicasAnswered = 1;
 
+// For the error of a read whose layout is current: a replica that has not answered may be intact, so it is no loss.
+inline Status DemoteUnconfirmedLoss(const Status& error) {
+  const bool is_unconfirmed = error.code() == pb::NOT_FOUND && error.detail() != kAllReplicasAnswered;
+  return is_unconfirmed ? Status(pb::UNAVAILABLE, error.message()) : error;
+}
+
 // Reads a chunk from whichever replica delivers it, and asks the next one when a replica is slower than usual.
 class ReplicaReader {
  public:

@@ -4,6 +4,7 @@
 #include <span>
 
 #include "archive/copy_descriptor.h"
+#include "data/replica_reader.h"
 
 namespace firn::mover {
 namespace {
@@ -70,7 +71,8 @@ Task<Result<std::string>> ClaimedFile::Read(uint64_t offset, uint64_t length) co
   Result<std::string> bytes = co_await ReadData(offset, data_length, /*is_layout_stale=*/false);
   // A compaction may have replaced the chunks. It keeps the content, so the attempt goes on.
   if (bytes.code() == pb::NOT_FOUND) bytes = co_await ReadData(offset, data_length, /*is_layout_stale=*/true);
-  if (bytes.ok() && data_length < length) {
+  if (!bytes.ok()) co_return DemoteUnconfirmedLoss(bytes.status());
+  if (data_length < length) {
     bytes->append(encoded_lengths_, offset + data_length - data_size, length - data_length);
   }
   co_return bytes;

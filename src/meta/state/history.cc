@@ -151,6 +151,10 @@ uint64_t MakeSessionId(const ShardState& state, uint64_t index) {
   return (state.header().history().position().cold_branch() & kSessionPrefixMask) + (index & kEntryIndexMask);
 }
 
+bool IsEpochBeforeSession(uint64_t epoch, uint64_t session_id) {
+  return (epoch & ~kSessionPrefixMask) < (session_id & ~kSessionPrefixMask);
+}
+
 uint64_t GetUniqueEntryIndex(const ShardState& state) {
   return (uint64_t{state.header().history().position().generation()} << kEntryIndexBits) +
          (state.entry_index() & kEntryIndexMask);

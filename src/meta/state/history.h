@@ -40,6 +40,9 @@ std::string DescribeHalt(const ShardState& state, const pb::ClusterMap& map);
 // not find another client's session, with its stored replies, under its own id.
 uint64_t MakeSessionId(const ShardState& state, uint64_t index);
 
+// Whether `epoch` was issued before the session was opened.
+bool IsEpochBeforeSession(uint64_t epoch, uint64_t session_id);
+
 // The index of the entry being applied, made distinct from the indexes of every history that an operator has given up.
 uint64_t GetUniqueEntryIndex(const ShardState& state);
 

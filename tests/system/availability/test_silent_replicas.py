@@ -7,11 +7,9 @@ import pytest
 from support.commands import assert_readable
 from support.errors import get_errno
 from support.files import KIB, write_file
-from support.marks import reproduces_open_bug
 
 
 @pytest.mark.cluster_options(shards=2)
-@reproduces_open_bug("a read gives EIO if two nodes lack the chunk and the third is only silent")
 def test_read_gives_no_eio_while_the_intact_replica_is_silent(cluster):
     wiped_node, silent_node, absent_node = cluster.list_processes("data")
     cluster.kill(absent_node)

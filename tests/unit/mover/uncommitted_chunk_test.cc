@@ -56,6 +56,15 @@ class UncommittedChunkTest : public HsmClusterTest {
     Drain(old_nodes);
   }
 
+  void ReplaceDisks() {
+    for (sim::Process* node : old_nodes) {
+      node->Crash();
+      node->GetDisk().RestoreImage({});
+      node->Start();
+      world.RunFor(10s);
+    }
+  }
+
   // The file has a change that is in no archive copy, and none of its data is in a chunk yet.
   void StartRestoreOfChangedFile() {
     files = CreateReleasedFiles(1, kRestoredSize);
@@ -71,13 +80,17 @@ class UncommittedChunkTest : public HsmClusterTest {
     world.RunFor(50s);
   }
 
+  void ExpectContent(Fid fid, const std::string& expected) {
+    const Result<std::string> content = world.Run(ReadFile(fid));
+    ASSERT_TRUE(content.ok()) << content.status().ToString();
+    EXPECT_TRUE(*content == expected);
+  }
+
   void ExpectRestoredContent() {
     EXPECT_EQ(WaitForOutcome(restore), pb::OK);
     std::string expected = MakeContent(files[0].fid(), kRestoredSize);
     expected[kEditOffset] = '\0';
-    const Result<std::string> content = world.Run(ReadFile(files[0].fid()));
-    ASSERT_TRUE(content.ok()) << content.status().ToString();
-    EXPECT_TRUE(*content == expected);
+    ExpectContent(files[0].fid(), expected);
   }
 
   sim::Process& operator_process = world.AddProcess({.name = "operator", .role = kMetaRole});
@@ -99,9 +112,25 @@ TEST_F(UncommittedChunkTest, CommitAfterTheDrainStoresItsChunksAgain) {
   ReplaceSilentNodes();
   world.GetFabric().SetFilter(nullptr);
   ASSERT_TRUE(world.Run(client->Close(handle)).ok());
-  const Result<std::string> stored = world.Run(ReadFile(fid));
-  ASSERT_TRUE(stored.ok()) << stored.status().ToString();
-  EXPECT_TRUE(*stored == content);
+  ExpectContent(fid, content);
+}
+
+TEST_F(UncommittedChunkTest, WriterThatWasPausedAcrossAColdStartAndNewDisksStoresItsChunksAgain) {
+  const Fid fid = CreateFiles(1, 0)[0].fid();
+  const std::string content = MakeContent(fid, kMaxChunkSize);
+  sim::Process& host = world.AddClient("writer");
+  Client& writer = host.Own(host.Invoke([&] { return std::make_unique<Client>(host.GetNetwork(), config); }));
+  const FileHandle handle = world.Run(host, writer.Open(caller, fid, kWriteAccess))->handle;
+  ASSERT_TRUE(world.Run(host, writer.Write(handle, 0, content)).ok());
+  world.RunFor(1s);
+  host.Pause();
+  for (sim::Process* node : meta_nodes) node->Crash();
+  for (sim::Process* node : meta_nodes) node->Start();
+  world.RunFor(60s);
+  ReplaceDisks();
+  host.Resume();
+  ASSERT_TRUE(world.Run(host, writer.Close(handle)).ok());
+  ExpectContent(fid, content);
 }
 
 TEST_F(UncommittedChunkTest, RestoreSurvivesTheDrainOfSilentNodes) {
@@ -112,12 +141,7 @@ TEST_F(UncommittedChunkTest, RestoreSurvivesTheDrainOfSilentNodes) {
 
 TEST_F(UncommittedChunkTest, RestoreSurvivesTheReplacementOfOneDiskAfterAnother) {
   StartRestoreOfChangedFile();
-  for (sim::Process* node : old_nodes) {
-    node->Crash();
-    node->GetDisk().RestoreImage({});
-    node->Start();
-    world.RunFor(10s);
-  }
+  ReplaceDisks();
   ExpectRestoredContent();
 }
 
