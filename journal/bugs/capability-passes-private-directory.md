@@ -29,6 +29,6 @@ again caches no name in a directory that some user may not search. That also end
 Two cheaper forms were rejected on paper. Uncached attributes of the private directory cost as many requests as the lookup. Cached names in a private directory below an equally private one are exposed to a process that works there.
 
 **Cost.** For each such directory in a path: one `LOOKUP`, and one `GETXATTR` unless the caller owns the next directory or is root. `test_path_costs.py` counts both. A `chmod` of a directory again ends its cached names.
-The first version of this fix added a `GETATTR` and a second ACL read to most walks, because a lookup that `LookupGuard` had checked lost its timeouts. It now takes them from the leases again.
+The first version of this fix added a `GETATTR` and a second ACL read to most walks, because a lookup that `LookupGuard` had checked lost its timeouts. It now takes them from the leases again. That check also read `/proc` at each walk after a pause. It now first probes the parent's lock, which a rename would hold.
 
 **Tests.** `test_kernel_permissions.py`.
