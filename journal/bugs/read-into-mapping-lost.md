@@ -26,8 +26,8 @@ still lost data. The mount cannot detect the loss: `fuse_read_in` has no address
 | Find it in the arguments of `io_submit` | Chosen for AIO, whose submitter waits inside that call. Two blocks that cover the request count as unknown |
 | `EFAULT` if the buffer is unknown and the process has a shared, writable mapping on Firn | Chosen for the rest. Also if `/proc/PID/maps` is unreadable. It refuses some reads into ordinary memory; a new descriptor of the restored file is cached, and works |
 
-**No fix** exists for an `O_DIRECT` read from another file system, or from a mount with another `/dev/fuse` inode: the mapped file's mount gets no request, and cannot see a pin.
-`test_direct_read_of_a_block_device_reaches_a_mapping` shows that loss with a loop device; without the other mount's write, the same read is stored.
+**No way to store the data** exists for an `O_DIRECT` read from another file system, or from a mount with another `/dev/fuse` inode: the mapped file's mount gets no request, and cannot see a pin.
+A loop device shows that loss; without the other mount's write, the same read is stored.
 
 A third attempt looked for a slow path, on paper. `invalidate_inode_pages2_range` is the only way to drop a mapped page, and it ignores references. The read's completion then dirties a page without a file, which sends nothing.
 
@@ -40,6 +40,26 @@ A third attempt looked for a slow path, on paper. `invalidate_inode_pages2_range
 | Wait while `/proc/vmstat` counts pinned pages | Any host with RDMA or steady direct I/O always has some |
 | Refuse other mounts' calls on a file that may be mapped | The mount does not learn of `mmap`, so that means every file that is open with `O_RDWR` |
 
+**Detection.** An independent model-written review noted that data is promised only at `msync`, `fsync` and `close`, which follow the read. So the third option above is enough for an error (`DroppedPageMonitor`).
+
+1. A pinned page is dirty, so it has a writeback before it leaves. The mount keeps that writeback's checksum.
+2. A loopback call splices the page into a pipe: before the mount's own invalidation, before a reply that changes the size, or during the writeback if a drop is under way or another mount has used the file. A splice takes no page lock.
+3. At `FSYNC` and `FLUSH`, a page that has been refilled or that `cachestat` finds absent must still have its checksum. Otherwise the call fails with `EIO`.
+
+Cached writes, holes, truncations and the mount's own stores through a mapping change a page without a writeback, so they end its monitoring.
+
+| Rejected on paper | Why |
+| --- | --- |
+| Keep every page at its writeback | The mount's open would break an `F_SETLEASE` lease, so each writeback would read `/proc/locks` |
+| `mincore` | It needs a mapping, whose removal waits for writebacks with the mount's address space locked |
+| `FUSE_NOTIFY_RETRIEVE` | Only a reader that splices from `/dev/fuse` gets references, and the request goes to any reader |
+| Skip it while `/proc/vmstat` shows no pin | Those counters lag |
+
+The loss stays silent before Linux 6.16, beyond 64 MiB of such pages on a mount (which is logged), across a takeover, if a loopback call takes longer than its timeout, and if a direct write on the same host makes the kernel drop the page first, or an open does so after its writeback.
+Of a read that stays pending across another thread's `fsync`, only 1 MiB of dropped pages stays monitored.
+
+It costs one loopback call for each batch of newly written pages that may be dropped, and one for each `fsync` or `close` of such a file. An invalidation waits up to 250 ms for the first. Not timed.
+
 **Cost.** While a mount has a file with cached pages open with `O_RDWR`, or another mount on the machine has any file open so, each uncached read request queries its caller's mappings. If the caller has a shared, writable one on Firn, it also reads three files in `/proc`. A mapped buffer takes three more copies. The query raised the median of a 4 KiB read from 51 to 105 us. With the three files, on a loaded machine, a read of 4 KiB took 1.2 ms instead of 0.2 ms, and 4.2 ms in a process with 3,000 mappings.
 
-**Test.** `test_reads_into_mappings.py` and `test_uninspected_reads_into_mappings.py`.
+**Test.** `test_reads_into_mappings.py`, `test_foreign_reads_into_mappings.py` and `test_uninspected_reads_into_mappings.py`.

@@ -170,6 +170,7 @@ Task<> MappedPageWriter::RecordLock(Fid fid, FileHandle file, pb::FileLock lock,
 }
 
 void MappedPageWriter::RecordClose(Fid fid) {
+  page_cache_.dropped_pages.RecordClose(fid);
   if (!page_cache_.files.IsOpen(fid)) files_.erase(fid);
 }
 
@@ -259,9 +260,12 @@ Task<Status> MappedPageWriter::WritePages(Fid fid, FileHandle file, uint64_t off
   const PageFill pages = {.offset = offset, .length = data.size()};
   page_cache_.writebacks.BeginWriteBack(fid, pages);
   Writeback writeback = {.fid = fid, .file = file, .offset = offset, .data = std::string(data)};
+  TaskScope references;
+  references.Spawn(page_cache_.dropped_pages.RecordWriteback(fid, offset, data, client_.MayHaveOtherWriter(fid)));
   while (state->hold_count > 0) co_await state->hold_ended.Wait();
   ++state->running_write_count;
   const Status status = co_await CommitPages(*state, std::move(writeback), read_deadline);
+  co_await references.WaitUntilAtMost(0);
   page_cache_.writebacks.EndWriteBack(fid, pages);
   --state->running_write_count;
   state->write_finished.NotifyAll();

@@ -100,6 +100,7 @@ Task<Status> OpenHandlers::AddFile(const Request& request, OpenedFile& file, fus
   info.direct_io = cache.is_direct;
   const bool lacks_snapshots = access_mode == O_RDWR && mapped_pages_.RecordOpen(file.attributes.fid());
   info.keep_cache = *keeps_pages && !lacks_snapshots && !file.has_buffered_attributes;
+  if (info.keep_cache == 0) page_cache_.dropped_pages.RecordDroppingOpen(file.attributes.fid());
   co_return Status();
 }
 

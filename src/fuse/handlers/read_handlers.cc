@@ -33,6 +33,7 @@ Task<> TimeOutAfter(Duration delay, Task<> wait, Future<Result<std::string>> res
 }  // namespace
 
 Task<> ReadHandlers::Read(fuse_req_t handle, fuse_file_info info, uint64_t offset, size_t length) {
+  if (info.fh == WritebackCalls::kHandle) co_return Request(handle, "read", kRootFid).ReplyErrno(ENODATA);
   Request request(handle, "read", files_.at(info.fh).fid);
   // Only a direct read has a lock owner. The others fill the page cache, with pages locked.
   co_await (info.lock_owner == 0 ? FillPages(request, info.fh, offset, length)
@@ -50,6 +51,10 @@ Task<> ReadHandlers::FillPages(Request& request, FileHandle file, uint64_t offse
   if (!restore_error.ok()) co_return request.ReplyToDataRequest(restore_error);
   request.HoldPageLocks();
   page_cache_.files.BeginFill(fid, files_.at(file).cache, fill, thread);
+  page_cache_.dropped_pages.RecordFill(fid, offset, length);
+  // That store repairs a read which is about to fill the dropped pages.
+  if (page_cache_.dropped_pages.HasPages(fid) && IsMappedBufferThread(thread))
+    page_cache_.dropped_pages.ForgetPages(fid, 0, kMaxFileSize);
 
   std::optional<TimePoint> wait_start_time;
   bool may_restart = config_.restore_on_fault;

@@ -43,6 +43,8 @@ Task<> WriteHandlers::Write(fuse_req_t handle, fuse_file_info info, uint64_t off
     }
   } else {
     request.HoldInodeLock(LockMode::kTransfer);
+    page_cache_.dropped_pages.RecordInodeLock(fid);
+    if (!files_.at(info.fh).cache.is_direct) page_cache_.dropped_pages.ForgetPages(fid, offset, length);
     client_.SetWriter(info.fh, request.GetCaller());
     const OpenFile& state = files_.at(info.fh);
     std::string copy;
@@ -105,8 +107,6 @@ Task<Status> WriteHandlers::WriteData(const Request& request, const fuse_file_in
   if (checks_position || (may_be_undone && page_cache_.files.HasPages(fid))) copy_data();
   if (checks_position) FIRN_CO_RETURN_IF_ERROR(co_await CheckDirectTransfer(request));
   if (may_be_undone) FIRN_CO_RETURN_IF_ERROR(co_await mapped_pages_.PrepareUncachedChange(fid, offset, data.size()));
-  const MappedPageWriter::WriteScope scope(
-      mapped_pages_, fid, {offset, write.is_append ? kMaxFileSize : offset + data.size()}, is_uncached);
 
   if (!files_.at(info.fh).append && !client_.HasBufferSpace(info.fh)) {
     copy_data();
@@ -130,9 +130,13 @@ Task<Status> WriteHandlers::WriteData(const Request& request, const fuse_file_in
                                           is_split ? GetNow() + kContinuationTimeout : TimePoint()};
   if (kind == WriteKind::kUnidentified)
     FIRN_CO_RETURN_IF_ERROR(co_await appends_.CheckUnidentifiedWrite(info.fh, offset, data.size()));
+  if (is_uncached && write.is_append && kind != WriteKind::kAppend && mapped_pages_.MayUndoChange(fid))
+    FIRN_CO_RETURN_IF_ERROR(co_await mapped_pages_.PrepareUncachedChange(fid, offset, data.size()));
   write.is_append = kind == WriteKind::kAppend;
   write.has_other_writer = client_.MayHaveOtherWriter(fid);
 
+  const MappedPageWriter::WriteScope scope(
+      mapped_pages_, fid, {offset, write.is_append ? kMaxFileSize : offset + data.size()}, is_uncached);
   page_cache_.writes.BeginWrite(fid, write);
   if (!is_uncached) mapped_pages_.RecordCachedWrite(fid, offset, data);
   // O_SYNC includes O_DSYNC. The kernel follows a cached write with an fsync request, but a failure of that would
@@ -176,6 +180,7 @@ Task<> WriteHandlers::Flush(fuse_req_t handle, FileHandle file, uint64_t lock_ow
   const OpenFile state = files_.at(file);
   Request request(handle, "close", state.fid);
   page_cache_.files.RecordFlush(state.fid, request.GetThread());
+  if (state.cache.is_writable) co_await RecordLostRead(state.fid, /*holds_inode_lock=*/false);
   Status status = writeback_errors_.GetCloseError(state.fid, state.writeback_errors);
   if (state.has_written && status.code() != pb::TIMED_OUT) {
     const Status commit = co_await CommitWrites(request, file, FlushMode::kClose);
@@ -194,7 +199,9 @@ Task<> WriteHandlers::Sync(fuse_req_t handle, FileHandle file) {
   const Fid fid = files_.at(file).fid;
   client_.EndAppends(fid);
   write_calls_.EndUnreservedCall(fid);
+  page_cache_.dropped_pages.RecordInodeLock(fid);
   page_cache_.writebacks.EndTruncationWriteBacks(fid);
+  co_await RecordLostRead(fid, /*holds_inode_lock=*/true);
   Status status = writeback_errors_.TakeSyncError(fid, files_.at(file).writeback_errors);
   // After a timeout, the call has waited long enough. The flush marks any other failure as reported.
   if (status.code() != pb::TIMED_OUT) {
@@ -209,6 +216,13 @@ Task<> WriteHandlers::Sync(fuse_req_t handle, FileHandle file) {
     errors.RecordUnknownOutcome(status);
   }
   request.ReplyToDataRequest(status.ok() ? client_.CheckLocksAreHeld(fid) : status);
+}
+
+Task<> WriteHandlers::RecordLostRead(Fid fid, bool holds_inode_lock) {
+  if (!co_await page_cache_.dropped_pages.FindLostRead(fid, holds_inode_lock)) co_return;
+  const Status error(pb::IO_ERROR, "a direct read has filled pages of a mapping after the kernel has dropped them");
+  spdlog::warn("FID {:#x} lacks data: {}", fid, error.ToString());
+  writeback_errors_.RecordError(fid, error);
 }
 
 Task<Status> WriteHandlers::CommitWrites(const Request& request, FileHandle file, FlushMode mode) {

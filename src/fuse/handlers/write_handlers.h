@@ -35,6 +35,7 @@ class WriteHandlers {
  private:
   Task<Status> WriteData(const Request& request, const fuse_file_info& info, uint64_t offset, std::string_view data,
                          bool may_be_delayed);
+  Task<> RecordLostRead(Fid fid, bool holds_inode_lock);
   Task<Status> CommitWrites(const Request& request, FileHandle file, FlushMode mode);
 
   const ClusterConfig& config_;

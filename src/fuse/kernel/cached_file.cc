@@ -69,6 +69,7 @@ void CachedFile::RecordShrink(uint64_t size) {
   min_size = std::min(min_size, size);
   written_end = 0;
   ++shrink_count;
+  lowest_size = std::min(lowest_size, size);
 }
 
 void CachedFile::AddResizingReply(pid_t thread, bool precedes_writes) {

@@ -124,6 +124,7 @@ struct CachedFile {
   std::optional<TimePoint> outdated_time;   // Since which WaitForContent has timed out.
   uint64_t size_version = 0;                // The newest data version that a reply has carried.
   uint64_t shrink_count = 0;
+  uint64_t lowest_size = UINT64_MAX;  // Of RecordShrink, since DroppedPageMonitor has last taken it.
   std::vector<ResizingReply> resizing_replies;
   // The kernel may apply the size of a reply from before an open after that; see RecordAppliedSize.
   bool may_have_older_size = false;

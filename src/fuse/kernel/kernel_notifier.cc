@@ -85,19 +85,20 @@ Task<int> KernelNotifier::InvalidatePages(Fid fid, uint64_t offset, TimePoint de
 }
 
 Future<int> KernelNotifier::StartPageInvalidation(Fid fid, uint64_t offset, uint64_t length) {
+  const Future<int> result;
+  jobs_.Spawn(RunPageInvalidation(fid, offset, length, result));
+  return result;
+}
+
+Task<> KernelNotifier::RunPageInvalidation(Fid fid, uint64_t offset, uint64_t length, Future<int> result) {
+  invalidated_fids_.insert(fid);
+  if (drop_callback_) co_await drop_callback_(fid, offset, length);
   const Future<int> job = StartJob(
       [session = session_, fid, offset, length] {
         return fuse_lowlevel_notify_inval_inode(session, ToNodeId(fid), static_cast<off_t>(offset),
                                                 static_cast<off_t>(length));
       },
       workers_);
-  const Future<int> result;
-  jobs_.Spawn(FollowPageInvalidation(fid, job, result));
-  return result;
-}
-
-Task<> KernelNotifier::FollowPageInvalidation(Fid fid, Future<int> job, Future<int> result) {
-  invalidated_fids_.insert(fid);
   const int error_number = co_await job.Take();
   invalidated_fids_.erase(invalidated_fids_.find(fid));
   result.Set(error_number);

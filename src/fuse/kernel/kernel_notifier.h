@@ -34,6 +34,14 @@ class KernelNotifier {
   // A `length` of 0 means up to the end.
   Task<int> InvalidatePages(Fid fid, uint64_t offset, TimePoint deadline, uint64_t length = 0);
   Future<int> StartPageInvalidation(Fid fid, uint64_t offset, uint64_t length);
+  // `callback` precedes each invalidation of pages, and must end within a bounded time.
+  void SetDropCallback(Function<Task<>(Fid fid, uint64_t offset, uint64_t length)> callback) {
+    drop_callback_ = std::move(callback);
+  }
+  // Runs that callback before a reply after which the kernel drops all pages.
+  Task<> PrepareKernelDrop(Fid fid) {
+    if (drop_callback_) co_await drop_callback_(fid, 0, 0);
+  }
   bool IsInvalidatingPages(Fid fid) const { return invalidated_fids_.contains(fid); }
 
   // Raises the kernel's size to at least `min_size`, which is not 0.
@@ -56,9 +64,10 @@ class KernelNotifier {
   Task<int> RunOnWorker(Function<int()> notify, TimePoint deadline);
   Task<> RunJob(Function<int()> notify, WorkerPool& pool, Future<int> result);
 
-  Task<> FollowPageInvalidation(Fid fid, Future<int> job, Future<int> result);
+  Task<> RunPageInvalidation(Fid fid, uint64_t offset, uint64_t length, Future<int> result);
 
   fuse_session* session_;
+  Function<Task<>(Fid fid, uint64_t offset, uint64_t length)> drop_callback_;
   absl::btree_multiset<Fid> invalidated_fids_;
   size_t probe_count_ = 0;  // Among `jobs_`.
   WorkerPool workers_{"firn-notify", kMaxThreadCount};

@@ -106,6 +106,8 @@ Task<Status> ReplyPreparer::PrepareReply(pb::Attributes& attributes, ReplyKind k
     if (CachedFile* file = files_.FindFile(fid)) file->ConfirmThread(thread);
     co_await ResizeBesideTruncation(fid, version);
   }
+  if (!IsConditional(kind) && files_.MayHaveDirtyPages(fid) && size != files_.GetOpenFile(fid).min_size)
+    co_await notifier_.PrepareKernelDrop(fid);
   CachedFile* file = files_.FindFile(fid);
   if (file == nullptr) co_return Status();
   file->ConfirmThread(thread);

@@ -4,6 +4,7 @@
 
 #include <fstream>
 
+#include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 
 #include "common/limits.h"
@@ -28,7 +29,7 @@ bool HasFileLease(Fid fid) {
 }  // namespace
 
 void WritebackCalls::StartWriteback(Fid fid, uint64_t offset, bool keeps_leases) {
-  if (calls_.try_emplace(fid).second) tasks_.Spawn(RunCall(fid, offset, keeps_leases));
+  if (written_fids_.insert(fid).second) tasks_.Spawn(RunCall(fid, offset, keeps_leases));
 }
 
 std::optional<Fid> WritebackCalls::FindFile(pid_t thread) const {
@@ -38,14 +39,24 @@ std::optional<Fid> WritebackCalls::FindFile(pid_t thread) const {
   return std::nullopt;
 }
 
+Task<> WritebackCalls::RunOnFile(Fid fid, bool keeps_leases, Function<void(int descriptor)> call) {
+  const auto entry = calls_.emplace(calls_.end(), fid, LoopbackCall());
+  const absl::Cleanup end_call = [&] { calls_.erase(entry); };
+  co_await entry->second.Run(
+      [path = mount_point_ / MakeReservedName(fid), fid, keeps_leases, call = std::move(call)]() mutable {
+        if (keeps_leases && HasFileLease(fid)) return true;
+        const UniqueDescriptor file(open(path.c_str(), O_RDONLY | O_NONBLOCK | O_NOFOLLOW | O_CLOEXEC));
+        if (file.IsOpen()) call(file.Get());
+        return file.IsOpen();
+      });
+}
+
 // A call that waits for the pages would consume the error of a failed writeback.
 Task<> WritebackCalls::RunCall(Fid fid, uint64_t offset, bool keeps_leases) {
-  co_await calls_.at(fid).Run([path = mount_point_ / MakeReservedName(fid), offset, fid, keeps_leases] {
-    if (keeps_leases && HasFileLease(fid)) return true;
-    const UniqueDescriptor file(open(path.c_str(), O_RDONLY | O_NONBLOCK | O_NOFOLLOW | O_CLOEXEC));
-    return sync_file_range(file.Get(), static_cast<off_t>(offset), kWindowSize, SYNC_FILE_RANGE_WRITE) == 0;
+  co_await RunOnFile(fid, keeps_leases, [offset](int descriptor) {
+    sync_file_range(descriptor, static_cast<off_t>(offset), kWindowSize, SYNC_FILE_RANGE_WRITE);
   });
-  calls_.erase(fid);
+  written_fids_.erase(fid);
 }
 
 }  // namespace firn

@@ -1,9 +1,10 @@
 #pragma once
 
 #include <filesystem>
+#include <list>
 #include <optional>
 
-#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include "common/ids.h"
 #include "fuse/kernel/loopback_call.h"
@@ -25,6 +26,8 @@ class WritebackCalls {
   // Starts the writeback of the pages in a window that begins at `offset`, unless a call for `fid` is running.
   // With `keeps_leases` it does nothing if the file has an F_SETLEASE lease, whose holder would get SIGIO.
   void StartWriteback(Fid fid, uint64_t offset, bool keeps_leases);
+  // Runs `call` with a read-only descriptor of `fid`, unless that cannot be opened. Its reads of absent pages fail.
+  Task<> RunOnFile(Fid fid, bool keeps_leases, Function<void(int descriptor)> call);
   // The file of the call that runs on `thread`.
   std::optional<Fid> FindFile(pid_t thread) const;
 
@@ -32,7 +35,8 @@ class WritebackCalls {
   Task<> RunCall(Fid fid, uint64_t offset, bool keeps_leases);
 
   const std::filesystem::path mount_point_;
-  absl::flat_hash_map<Fid, LoopbackCall> calls_;
+  std::list<std::pair<Fid, LoopbackCall>> calls_;
+  absl::flat_hash_set<Fid> written_fids_;  // For each running RunCall.
   TaskScope tasks_;
 };
 

@@ -1,12 +1,10 @@
 """Reads of a released file into a shared mapping, by calls whose registers do not show the buffer."""
 
-import contextlib
 import ctypes
 import errno
 import fcntl
 import mmap
 import os
-import subprocess
 import threading
 from pathlib import Path
 
@@ -97,29 +95,3 @@ def test_io_uring_reads_into_ordinary_memory_beside_a_mapping(directory):
         mapping[0] = 0
         with open(os.open(directory / "source", os.O_RDONLY | os.O_DIRECT), "rb") as source:
             assert ring.read(source.fileno(), READ_SIZE, 0) == content
-
-
-@requires_root
-@pytest.mark.cluster_options(meta_nodes=1, data_nodes=1, movers=1, shards=1)
-@expect_failure("an invalidation loses another file system's direct read into a mapping", raises=AssertionError)
-def test_direct_read_of_a_block_device_reaches_a_mapping(cluster):
-    """The device's backing file is released, so its read stays pending while the buffer is pinned."""
-    content = cluster.create_released_file("image", MIB)
-    output_path, remote_path = (mount / "output" for mount in cluster.mounts)
-    with contextlib.ExitStack() as stack:
-        output = stack.enter_context(output_path.open("w+b", buffering=0))
-        output.truncate(4 * MIB)
-        mapping = stack.enter_context(mmap.mmap(output.fileno(), READ_SIZE))
-        with cluster.pause_archive():
-            command = ["losetup", "--find", "--show", "--read-only", cluster.mounts[1] / "image"]
-            device = subprocess.check_output(command, text=True).strip()
-            stack.callback(subprocess.run, ["losetup", "--detach", device], check=True)
-            source = stack.enter_context(open(os.open(device, os.O_RDONLY | os.O_DIRECT), "rb"))
-            read = start_call(os.preadv, source.fileno(), [mapping], 0)
-            cluster.wait_until_restoring(cluster.mounts[1] / "image")
-            with remote_path.open("r+b", buffering=0) as file:
-                os.pwrite(file.fileno(), b"x", 3 * MIB)
-            output_path.stat()
-        byte_count = read.result(timeout=60)
-        mapping.flush()
-    assert_same_bytes(remote_path.read_bytes()[:READ_SIZE], content[:byte_count])
