@@ -45,6 +45,19 @@ If the question cannot be asked in time, the commit names a version, so that the
 - A sole writer with snapshots renews its write mode before a writeback if that is over 2 s old.
 - A slow or paused mount now fails the writeback of a page that another mount has changed, even if the program has stored only to other bytes. Those stores are committed. Nothing can tell the two cases apart.
 
+## What the first version missed
+
+An independent model-written test and `firn_mount_sim --mappings` found these.
+
+| Symptom | Cause | Change |
+| --- | --- | --- |
+| A write lost against a writeback that had already begun, in 40 to 70% of rounds | I had called the two concurrent. But no call of the program need be running during a writeback | The commit names the version up to which it was compared. The leader waits for the file's earlier proposals, and removes the bytes of later calls before it logs the commit |
+| A paused mount's store replaced later zeros after a failover, an expired session or 4,096 further writes | The content shows no write of the former bytes | If another mount has made a change that the leader cannot list (`OwnVersionRuns`), the commit names the fill's version, and the replicated history decides |
+| About 1% of `msync` calls failed when two healthy mounts shared pages | "Has returned" was judged when the question arrived | It is judged at the writeback's arrival. 2 of 6,000 calls then failed, at a load average near 100 |
+| A paused leader made a sole writer's stores fail | After 1 s without an answer the commit named the fill's version, which its own commits had made unprovable | A comparison that is needed gets 10 s, and one that is not needed names the known version |
+| A store replaced a later write, in 5 of 400 seeds | Bytes in the range of this mount's own running write were exempt from the whole rule, and a write on an `O_APPEND` descriptor counted up to the largest size | They are exempt only from the comparison of content |
+
 ## Left
 
-A write that is committed between the leader's answer and the writeback's commit is concurrent with that writeback, and may lose against it.
+- The shard skips a mount whose own change is waiting, to avoid a cycle. So programs that share a page can rarely get `ESTALE` on a healthy cluster. Their stores are committed.
+- In outages, a store's page fault took over 30 s in 5 of 560 seeds. It waits for writes and writebacks that keep its page locked, and then for the fill. The simulator gives a store the 90 s of a write.

@@ -132,6 +132,11 @@ class MappedPageWriter {
     std::string data;
     std::vector<Range> changes;  // The indexes of the bytes of `data` that the file is to get.
     bool may_lose_store = false;
+    // Of the oldest page after whose fill another mount has made a change that the leader cannot list.
+    std::optional<uint64_t> unlisted_version;
+    TimePoint arrival_time = GetNow();
+    uint64_t compared_version = 0;  // File::changed_version at the start of its last comparison.
+    const RunningWrites::Observer* own_writes = nullptr;
   };
 
   std::shared_ptr<File> FindFile(Fid fid) const;
@@ -154,16 +159,17 @@ class MappedPageWriter {
   // The lowest data version of the snapshots of `writeback`. Unset if it has none.
   static std::optional<uint64_t> FindOldestVersion(const File& file, const Writeback& writeback);
   Task<Status> CommitPages(File& state, Writeback writeback, TimePoint read_deadline);
-  // Removes from `writeback` what other mounts have truncated or replaced since its pages were filled.
-  Task<Status> RemoveOutdatedBytes(File& state, Writeback& writeback, TimePoint deadline);
-  Task<Status> CompareWithChanges(File& state, Writeback& writeback, uint64_t data_version,
-                                  const RunningWrites::Observer& own_writes, TimePoint deadline);
-  Task<Status> WriteChanges(File& state, const Writeback& writeback, WriteOptions options, TimePoint read_deadline);
+  // Has the client see all earlier changes of the file, and removes from `writeback` what is beyond the size.
+  Task<Status> RefreshVersion(const File& state, Writeback& writeback, TimePoint deadline);
+  // Removes what the changes that the client has seen have replaced since the pages were filled.
+  Task<Status> RemoveReplacedBytes(File& state, Writeback& writeback, TimePoint deadline);
+  Task<Status> CompareWithChanges(File& state, Writeback& writeback, uint64_t data_version, TimePoint deadline);
+  Task<Status> WriteChanges(File& state, Writeback& writeback, WriteOptions options, TimePoint read_deadline);
   // Repeats MergeChanges after STALE, for one writeback of the file at a time.
-  Task<Status> RunMerges(File& state, const Writeback& writeback);
+  Task<Status> RunMerges(File& state, Writeback& writeback);
   // Commits the changes as one range, with the file's bytes between them. Fails with STALE if those cannot be read, or
   // may have changed since the read.
-  Task<Status> MergeChanges(File& state, const Writeback& writeback);
+  Task<Status> MergeChanges(File& state, Writeback& writeback);
 
   Client& client_;
   PageCache& page_cache_;

@@ -2,6 +2,8 @@
 #include <algorithm>
 #include <map>
 
+#include <spdlog/spdlog.h>
+
 #include "common/transient_errors.h"
 #include "fuse/handlers/mapped_page_writer.h"
 #include "fuse/handlers/set_from_task.h"
@@ -12,6 +14,7 @@ namespace {
 // Each range becomes an extent, so a writeback with more is merged with the file's content if possible.
 constexpr size_t kMaxSeparateRangeCount = 64;
 constexpr int kMaxMergeAttemptCount = 4;
+constexpr int kMaxComparisonCount = 3;
 // For a sole writer, whose pages are rarely outdated, and after a commit that has shown that the shard answers.
 constexpr Duration kMinComparisonTimeout = 1s;
 
@@ -52,18 +55,24 @@ std::optional<uint64_t> MappedPageWriter::FindOldestVersion(const File& file, co
 
 // A mapping outlives its descriptor, so no FLUSH need follow. Writebacks that arrive during a commit share the next.
 Task<Status> MappedPageWriter::CommitPages(File& state, Writeback writeback, TimePoint read_deadline) {
+  const RunningWrites::Observer own_writes(state.running_writes,
+                                           {writeback.offset, writeback.offset + writeback.data.size()});
+  writeback.own_writes = &own_writes;
   writeback.changes = FindChanges(state, writeback.offset, writeback.data);
   WriteOptions options = {.is_writeback = true,
                           .has_unchanged_bytes = LacksSnapshot(state, writeback.offset, writeback.data.size())};
   const std::optional<uint64_t> fill_version = FindOldestVersion(state, writeback);
-  const Duration timeout = client_.MayHaveOtherWriter(writeback.fid) ? kRequestTimeout : kMinComparisonTimeout;
-  const Status comparison = co_await RemoveOutdatedBytes(state, writeback, std::min(read_deadline, GetNow() + timeout));
+  const TimePoint deadline = std::min(read_deadline, GetNow() + kRequestTimeout);
+  const bool is_sole_writer = !client_.MayHaveOtherWriter(writeback.fid);
+  const Status refresh = co_await RefreshVersion(
+      state, writeback, is_sole_writer ? std::min(deadline, GetNow() + kMinComparisonTimeout) : deadline);
+  const Status comparison = co_await RemoveReplacedBytes(state, writeback, deadline);
   // The kernel does not repeat a writeback. So the shard checks the stores, and the comparison follows their commit.
-  const bool is_unverified = !comparison.ok() && fill_version;
-  if (is_unverified && !options.has_unchanged_bytes) {
-    options.read_data_version =
-        fill_version < state.changed_version ? *fill_version : client_.GetKnownDataVersion(writeback.fid);
-  }
+  const bool is_unverified = fill_version && !(refresh.ok() && comparison.ok());
+  if (is_unverified && !options.has_unchanged_bytes)
+    options.read_data_version = comparison.ok() ? client_.GetKnownDataVersion(writeback.fid) : *fill_version;
+  if (writeback.unlisted_version && !options.has_unchanged_bytes)
+    options.read_data_version = writeback.unlisted_version;
   const uint64_t error_count = client_.GetErrorCount(writeback.file);
   FIRN_CO_RETURN_IF_ERROR(co_await WriteChanges(state, writeback, options, read_deadline));
   if (state.is_committing) co_await state.committed.Wait();
@@ -74,17 +83,18 @@ Task<Status> MappedPageWriter::CommitPages(File& state, Writeback writeback, Tim
   for (const auto [begin, end] : writeback.changes)
     UpdateSnapshots(state, writeback.offset + begin, std::string_view(writeback.data).substr(begin, end - begin));
   if (is_unverified) {
-    const TimePoint deadline = std::clamp(read_deadline, GetNow() + kMinComparisonTimeout, GetNow() + kRequestTimeout);
-    FIRN_CO_RETURN_IF_ERROR(co_await RemoveOutdatedBytes(state, writeback, deadline));
+    const TimePoint last_deadline =
+        std::clamp(read_deadline, GetNow() + kMinComparisonTimeout, GetNow() + kRequestTimeout);
+    FIRN_CO_RETURN_IF_ERROR(co_await RefreshVersion(state, writeback, last_deadline));
+    FIRN_CO_RETURN_IF_ERROR(co_await RemoveReplacedBytes(state, writeback, last_deadline));
   }
   if (!writeback.may_lose_store) co_return Status();
   co_return Status(pb::STALE, "another mount has changed bytes of a dirty page, and a later store to them may be lost");
 }
 
-Task<Status> MappedPageWriter::RemoveOutdatedBytes(File& state, Writeback& writeback, TimePoint deadline) {
+Task<Status> MappedPageWriter::RefreshVersion(const File& state, Writeback& writeback, TimePoint deadline) {
   const Fid fid = writeback.fid;
   const uint64_t offset = writeback.offset;
-  const RunningWrites::Observer own_writes(state.running_writes, {offset, offset + writeback.data.size()});
   const std::optional<uint64_t> fill_version = FindOldestVersion(state, writeback);
   if (fill_version && !client_.MayHaveOtherWriter(fid) && GetNow() < deadline)
     co_await client_.WaitForWriteMode(writeback.file);
@@ -97,21 +107,45 @@ Task<Status> MappedPageWriter::RemoveOutdatedBytes(File& state, Writeback& write
     writeback.data.resize(std::clamp(inode->attributes.size(), offset, offset + writeback.data.size()) - offset);
     writeback.changes = SubtractRanges(writeback.changes, {{{writeback.data.size(), UINT64_MAX}}});
   }
-  if (!fill_version || fill_version >= state.changed_version || writeback.data.empty()) co_return Status();
-  co_return co_await CompareWithChanges(state, writeback, *fill_version, own_writes, deadline);
+  co_return Status();
+}
+
+// The leader removes the bytes of the changes that the client has not seen when it buffers the writeback.
+Task<Status> MappedPageWriter::RemoveReplacedBytes(File& state, Writeback& writeback, TimePoint deadline) {
+  for (int count = 0; count < kMaxComparisonCount && writeback.compared_version != state.changed_version; ++count) {
+    writeback.compared_version = state.changed_version;
+    const std::optional<uint64_t> fill_version = FindOldestVersion(state, writeback);
+    if (!fill_version || fill_version >= state.changed_version) break;
+    const Status status = co_await CompareWithChanges(state, writeback, *fill_version, deadline);
+    if (!status.ok()) writeback.compared_version = 0;
+    FIRN_CO_RETURN_IF_ERROR(status);
+  }
+  co_return Status();
 }
 
 Task<Status> MappedPageWriter::CompareWithChanges(File& state, Writeback& writeback, uint64_t data_version,
-                                                  const RunningWrites::Observer& own_writes, TimePoint deadline) {
+                                                  TimePoint deadline) {
   const uint64_t offset = writeback.offset;
   const std::string_view data = writeback.data;
   // An eviction or a fill can replace a snapshot during the requests.
   std::map<uint64_t, Snapshot> snapshots(state.snapshots.lower_bound(offset),
                                          state.snapshots.lower_bound(offset + data.size()));
   std::vector<Range> ignored_ranges(state.invalid_ranges.begin(), state.invalid_ranges.end());
-  const Result<pb::RecentChanges> changes =
-      co_await client_.FetchRecentChanges(writeback.fid, data_version, offset, data.size(), deadline);
+  pb::ChangeQuery query;
+  query.set_data_version(data_version);
+  query.mutable_range()->set_offset(offset);
+  query.mutable_range()->set_length(data.size());
+  query.set_age_us((GetNow() - writeback.arrival_time) / 1us);
+  const Result<pb::RecentChanges> changes = co_await client_.FetchRecentChanges(writeback.fid, query, deadline);
   FIRN_CO_RETURN_IF_ERROR(changes);
+  spdlog::debug("changes of FID {:#x} after version {}: {}", writeback.fid, data_version, changes->ShortDebugString());
+  const uint64_t start_version = changes->start_data_version();
+  if (data_version != 0 && !client_.HasOnlyOwnChanges(writeback.file, data_version, start_version)) {
+    // The last of those versions may be that of a commit whose response is on its way.
+    std::ignore = co_await client_.FlushWritebacks(writeback.file, client_.GetErrorCount(writeback.file));
+    if (!client_.HasOnlyOwnChanges(writeback.file, data_version, start_version))
+      writeback.unlisted_version = data_version;
+  }
   std::vector<DirtyPage> pages;
   for (const auto& [page_offset, snapshot] : snapshots) {
     const DirtyPage page = {.offset = page_offset,
@@ -132,7 +166,7 @@ Task<Status> MappedPageWriter::CompareWithChanges(File& state, Writeback& writeb
       (co_await read_result.TakeUntil(deadline)).value_or(Status(pb::TIMED_OUT, "the read of outdated pages is slow"));
   FIRN_CO_RETURN_IF_ERROR(content);
 
-  std::ranges::copy(own_writes.GetWrites(), std::back_inserter(ignored_ranges));
+  std::ranges::copy(writeback.own_writes->GetWrites(), std::back_inserter(ignored_ranges));
   std::vector<Range> replaced_ranges;
   for (const DirtyPage& page : pages) {
     const std::string_view page_content =
@@ -146,7 +180,7 @@ Task<Status> MappedPageWriter::CompareWithChanges(File& state, Writeback& writeb
   co_return Status();
 }
 
-Task<Status> MappedPageWriter::WriteChanges(File& state, const Writeback& writeback, WriteOptions options,
+Task<Status> MappedPageWriter::WriteChanges(File& state, Writeback& writeback, WriteOptions options,
                                             TimePoint read_deadline) {
   // After a timeout the ranges are still buffered, because the kernel does not repeat a writeback.
   Status timeout;
@@ -157,6 +191,9 @@ Task<Status> MappedPageWriter::WriteChanges(File& state, const Writeback& writeb
       timeout = std::move(status);
     } else if (status.code() != pb::STALE) {
       co_return status;
+    } else {
+      timeout = co_await RemoveReplacedBytes(state, writeback, std::min(read_deadline, GetNow() + kRequestTimeout));
+      options.read_data_version = writeback.unlisted_version;
     }
   }
   const std::string_view data = writeback.data;
@@ -167,7 +204,7 @@ Task<Status> MappedPageWriter::WriteChanges(File& state, const Writeback& writeb
   co_return timeout;
 }
 
-Task<Status> MappedPageWriter::RunMerges(File& state, const Writeback& writeback) {
+Task<Status> MappedPageWriter::RunMerges(File& state, Writeback& writeback) {
   // Concurrent merges would invalidate each other's version.
   for (const TimePoint deadline = GetNow() + kFileIoTimeout; state.is_merging;) {
     if (!co_await state.merged.Wait(deadline)) co_return Status(pb::TIMED_OUT, "earlier writebacks are not committed");
@@ -181,14 +218,18 @@ Task<Status> MappedPageWriter::RunMerges(File& state, const Writeback& writeback
   co_return status;
 }
 
-Task<Status> MappedPageWriter::MergeChanges(File& state, const Writeback& writeback) {
-  const uint64_t first = writeback.changes.front().begin;
-  const uint64_t length = writeback.changes.back().end - first;
-  const uint64_t offset = writeback.offset + first;
-  const RunningWrites::Observer own_writes(state.running_writes, {offset, offset + length});
+Task<Status> MappedPageWriter::MergeChanges(File& state, Writeback& writeback) {
+  const RunningWrites::Observer own_writes(state.running_writes, {writeback.offset + writeback.changes.front().begin,
+                                                                  writeback.offset + writeback.changes.back().end});
   if (!own_writes.GetWrites().empty()) co_return pb::STALE;
   const Result<InodeInfo> inode = co_await client_.GetAttributes(Caller(), writeback.fid);
   if (!inode.ok()) co_return pb::TIMED_OUT;
+  FIRN_CO_RETURN_IF_ERROR(co_await RemoveReplacedBytes(state, writeback, GetNow() + kRequestTimeout));
+  if (writeback.changes.empty()) co_return Status();
+  if (writeback.unlisted_version) co_return pb::STALE;
+  const uint64_t first = writeback.changes.front().begin;
+  const uint64_t length = writeback.changes.back().end - first;
+  const uint64_t offset = writeback.offset + first;
   Result<std::string> content = co_await client_.Read(writeback.file, offset, length, RestoreMode::kSkip);
   if (IsTransient(content.code())) co_return content.status();
   if (!content.ok() || content->size() != length) co_return pb::STALE;

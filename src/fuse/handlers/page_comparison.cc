@@ -65,9 +65,10 @@ PageComparison ComparePage(const DirtyPage& page, std::string_view content, cons
     const bool is_changed = content[index] != page.snapshot[index] && (history.may_be_changed || has_unknown_changes);
     if (!history.is_overwritten && !is_changed) continue;
     const uint64_t offset = page.offset + index;
-    if (std::ranges::any_of(ignored_ranges, [&](const ByteInterval& range) { return range.Contains(offset); }))
-      continue;
-    AppendInterval({offset, offset + 1}, comparison.replaced_ranges);
+    const bool is_ignored =
+        std::ranges::any_of(ignored_ranges, [&](const ByteInterval& range) { return range.Contains(offset); });
+    if (history.is_overwritten || !is_ignored) AppendInterval({offset, offset + 1}, comparison.replaced_ranges);
+    if (is_ignored) continue;
     // A store of the snapshot's value leaves no trace, and the stores of two mounts have no known order.
     const bool has_unordered_store = !history.is_overwritten && page.data[index] != page.snapshot[index];
     comparison.may_lose_store |=

@@ -42,7 +42,7 @@ struct PageComparison {
 bool MayBeOutdated(const DirtyPage& page, const pb::RecentChanges& changes);
 
 // `content` is what the file has in the range of `page`, up to its size. The bytes in `ignored_ranges` belong to this
-// mount's own running or failed writes.
+// mount's own running or failed writes, so their content shows nothing.
 PageComparison ComparePage(const DirtyPage& page, std::string_view content, const pb::RecentChanges& changes,
                            std::span<const ByteInterval> ignored_ranges);
 

@@ -7,6 +7,21 @@
 #include "common/limits.h"
 
 namespace firn::meta {
+namespace {
+
+// Those that follow a writeback's arrival may overtake it after this time, because they are concurrent with it.
+constexpr Duration kProposalTimeout = 100ms;
+
+}  // namespace
+
+void RecentChangeTable::RemoveExtentRange(uint64_t begin, uint64_t end, pb::CommitWrite& commit) {
+  const auto is_overlapping = [&](const pb::Extent& extent) { return extent.offset() < end && begin < GetEnd(extent); };
+  if (begin >= end || std::ranges::none_of(commit.extents(), is_overlapping)) return;
+  for (pb::Extent& extent : std::exchange(*commit.mutable_extents(), {})) {
+    if (pb::Extent head = extent; ClipExtent(head, 0, begin)) *commit.add_extents() = std::move(head);
+    if (ClipExtent(extent, end, UINT64_MAX)) *commit.add_extents() = std::move(extent);
+  }
+}
 
 // `size` is that after `mutation`.
 void RecentChangeTable::SetChangedRange(const pb::Mutation& mutation, uint64_t size, Change& change) {
@@ -45,10 +60,11 @@ void RecentChangeTable::RecordChange(const pb::MutateCommand& command, uint64_t 
   if (file.data_version() <= response.previous_data_version()) return;
   std::deque<Change>& changes = files_[file.fid()];
   if (!changes.empty() && changes.back().data_version >= file.data_version()) return;  // A repeated request.
+  const auto request = running_requests_.find({command.session_id(), command.request_id()});
   changes.push_back({.previous_data_version = response.previous_data_version(),
                      .data_version = file.data_version(),
                      .client_id = client_id,
-                     .request = {command.session_id(), command.request_id()}});
+                     .return_time = request != running_requests_.end() ? request->second : nullptr});
   SetChangedRange(mutation, file.size(), changes.back());
 
   eviction_order_.push_back(file.fid());
@@ -59,6 +75,22 @@ void RecentChangeTable::RecordChange(const pb::MutateCommand& command, uint64_t 
   if (oldest->second.empty()) files_.erase(oldest);
 }
 
+Task<> RecentChangeTable::RemoveReplacedBytes(pb::CommitWrite& commit, uint64_t client_id) {
+  const Fid fid = commit.fid();
+  const uint64_t last_earlier_number = proposal_count_;
+  for (const TimePoint deadline = GetNow() + kProposalTimeout;;) {
+    const auto oldest = proposals_.lower_bound({fid, 0});
+    if (oldest == proposals_.end() || oldest->first != fid) break;
+    if (!co_await proposal_ended_.Wait(oldest->second <= last_earlier_number ? kNoDeadline : deadline)) break;
+  }
+  const auto changes = files_.find(fid);
+  if (changes == files_.end()) co_return;
+  for (const Change& change : changes->second | std::views::reverse | std::views::take(kMaxScannedChangeCount)) {
+    if (change.data_version <= commit.compared_data_version()) break;
+    if (change.is_exact && change.client_id != client_id) RemoveExtentRange(change.begin, change.end, commit);
+  }
+}
+
 pb::RecentChanges RecentChangeTable::ListChanges(const pb::Attributes& file, const pb::ChangeQuery& query,
                                                  uint64_t client_id) const {
   pb::RecentChanges result;
@@ -66,6 +98,7 @@ pb::RecentChanges RecentChangeTable::ListChanges(const pb::Attributes& file, con
   const auto changes = files_.find(file.fid());
   if (changes == files_.end()) return result;
   const pb::ByteRange& range = query.range();
+  const TimePoint writeback_time = GetNow() - std::chrono::microseconds(std::min<uint64_t>(query.age_us(), UINT32_MAX));
   for (const Change& change : changes->second | std::views::reverse | std::views::take(kMaxScannedChangeCount)) {
     if (change.data_version <= query.data_version() || change.data_version != result.start_data_version()) break;
     result.set_start_data_version(change.previous_data_version);
@@ -78,7 +111,7 @@ pb::RecentChanges RecentChangeTable::ListChanges(const pb::Attributes& file, con
     listed.mutable_range()->set_length(end - begin);
     listed.set_is_own(change.client_id == client_id);
     listed.set_is_exact(change.is_exact);
-    listed.set_has_returned(!running_requests_.contains(change.request));
+    listed.set_has_returned(!change.return_time || *change.return_time <= writeback_time);
   }
   std::reverse(result.mutable_changes()->pointer_begin(), result.mutable_changes()->pointer_end());
   return result;

@@ -85,6 +85,21 @@ def test_store_on_a_paused_mount_is_kept_or_fails(cluster, stored_bytes):
     assert paths[1].read_bytes()[:9] == b"2999    A"
 
 
+@pytest.mark.cluster_options(shards=1)
+def test_store_on_a_paused_mount_keeps_later_zeros_after_a_failover(cluster):
+    """The new leader cannot list the write, and the content does not show it."""
+    paths = [mount / "file" for mount in cluster.mounts]
+    leader, mount = cluster.find_leader(), cluster.get_process("mount-0")  # A subprocess's close would write the page.
+    with map_beside_writer(paths, bytes(SIZE)) as (other_descriptor, mapping):
+        mapping[:4] = b"AAAA"
+        with cluster.pause(mount):
+            os.pwrite(other_descriptor, bytes(4), 0)
+            with cluster.pause(leader):
+                os.pwrite(other_descriptor, b"B", SIZE - 1)
+        assert get_errno(mapping.flush) == errno.ESTALE
+    assert paths[1].read_bytes() == bytes(SIZE - 1) + b"B"
+
+
 @pytest.mark.parametrize("mode", [PUNCH_HOLE, ZERO_RANGE], ids=["punch_hole", "zero_range"])
 def test_store_refills_a_hole_from_before_the_mappable_open(directories, mode):
     paths = [directory / "file" for directory in directories]

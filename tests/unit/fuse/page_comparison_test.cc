@@ -65,6 +65,12 @@ TEST_F(PageComparisonTest, WritebackConflictsOnlyWhereItHasChangedAStoredByte) {
   EXPECT_TRUE(CompareStores("AA..", ".B..").may_lose_store);
 }
 
+TEST_F(PageComparisonTest, WriteReplacesStoresBesideAnOwnRunningWrite) {
+  AddChange(2);
+  ignored_ranges_.push_back({kOffset, kOffset + 4});
+  EXPECT_THAT(CompareStores("AAAA", "....").replaced_ranges, ElementsAre(ByteInterval{kOffset, kOffset + 2}));
+}
+
 TEST_F(PageComparisonTest, ChangeBeforeTheFillDoesNotCount) {
   AddChange(4).set_data_version(kFillVersion);
   EXPECT_FALSE(MayBeOutdated(page_, changes_));

@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include "io/task_scope.h"
+#include "sim/runtime/world.h"
+
 namespace firn::meta {
 namespace {
 
@@ -26,13 +29,15 @@ class RecentChangeTableTest : public testing::Test {
     table_.RecordChange(command, client_id, response);
   }
   // Those of the first 100 bytes.
-  pb::RecentChanges ListChangesAfter(uint64_t data_version) const {
+  pb::RecentChanges ListChangesAfter(uint64_t data_version, Duration age = 0s) const {
     pb::ChangeQuery query;
     query.set_data_version(data_version);
+    query.set_age_us(age / 1us);
     query.mutable_range()->set_length(100);
     return table_.ListChanges(file_, query, kOwnClient);
   }
 
+  sim::World world_;
   RecentChangeTable table_;
   pb::Attributes file_;
   uint64_t request_count_ = 0;
@@ -61,6 +66,23 @@ TEST_F(RecentChangeTableTest, ChangeReturnsWithTheEndOfItsRequest) {
     EXPECT_FALSE(ListChangesAfter(0).changes(0).has_returned());
   }
   EXPECT_TRUE(ListChangesAfter(0).changes(0).has_returned());
+  EXPECT_FALSE(ListChangesAfter(0, /*age=*/1ms).changes(0).has_returned());
+}
+
+TEST_F(RecentChangeTableTest, WritebackLosesTheBytesOfAWriteThatIsBeingProposed) {
+  ApplyChange(MakeWrite(0, 10));
+  std::optional<RecentChangeTable::Proposal> proposal(std::in_place, table_, file_.fid());
+  pb::CommitWrite writeback = MakeWrite(0, 100).mutation().commit_write();
+  writeback.set_compared_data_version(1);
+  TaskScope removal;
+  removal.Spawn(table_.RemoveReplacedBytes(writeback, kOwnClient));
+  world_.RunFor(1s);
+  ApplyChange(MakeWrite(40, 10));
+  proposal.reset();
+  world_.Run(removal.WaitUntilAtMost(0));
+  ASSERT_EQ(writeback.extents_size(), 2);
+  EXPECT_EQ(writeback.extents(0).length(), 40);
+  EXPECT_EQ(writeback.extents(1).offset(), 50);
 }
 
 TEST_F(RecentChangeTableTest, UnrecordedVersionRaisesTheStart) {
