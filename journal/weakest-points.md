@@ -59,7 +59,7 @@ All are from reading, unless the row says otherwise.
 
 1. **The page cache is right only by a model of the kernel's size and pages.** Coherence across mounts added recalls, snapshots of mapped
    pages and an attribute check before reads. An independent test found 14 faults there in half an hour, half of them new. The mount's simulator
-   has a model of the kernel, but one without dirty mappings, direct I/O, appends, listings, links and `ptrace`.
+   has a model of the kernel, but one without direct reads, writes across pages, listings, links and `ptrace`.
 2. **The kernel decides from its cached owner and mode.** The mount refreshes them after another mount's change. That has not run on Linux 6.1.
 3. **The 30 s bound behind a busy file rests on `/proc`.** A probe measures each lock's queue, but only a search of the threads tells a waiter
    from a writer; see `lock-queues.md`.

@@ -11,4 +11,4 @@ unidentified write below the end replaces no data, whatever the sample shows.
 
 **Cost.** One probe and one notification at an open that follows this mount's `chmod` or `link` and another mount's extension. After the timeout, one plain overwrite by an untraceable caller fails with `ESTALE`.
 
-**Test.** `AppendRaceTest` in `mapping_race_test`.
+**Test.** `AppendRaceTest` in `append_race_test`.

@@ -10,4 +10,4 @@
 
 **Cost.** Such a writeback commits its ranges one by one.
 
-**Test.** `MappingRaceTest` in `mapping_race_test`.
+**Test.** `firn_mount_sim --mappings`.

@@ -101,9 +101,17 @@ Task<int> InodeCache::ReadAcl(KernelThread& thread, Inode& inode, std::string& a
 Task<int> InodeCache::SetAttributes(KernelThread& thread, Inode& inode, fuse_setattr_in change) {
   const SimLock::Guard guard = co_await thread.AcquireLock(inode.lock);
   inode.is_size_unstable = (change.valid & FATTR_SIZE) != 0;
+  inode.holds_writebacks = inode.is_size_unstable;
+  while (inode.holds_writebacks && inode.sent_writeback_count > 0) {
+    thread.state = 'D';
+    co_await inode.writebacks_changed.Wait();
+  }
   const uint64_t version = versions_.attributes;
   const FuseConnection::Reply reply =
       co_await connection_.Call(thread, FUSE_SETATTR, inode.node_id, EncodeParts(change));
+  // The held writebacks run only once this thread has stored the size.
+  inode.holds_writebacks = false;
+  inode.writebacks_changed.NotifyAll();
   if (reply.error_number == 0) {
     auto body = DecodePart<fuse_attr_out>(reply.body);
     // The kernel applies the reply after an invalidation too, but does not trust it.
@@ -131,18 +139,32 @@ Task<> InodeCache::DropPages(KernelThread& thread, Inode& inode, uint64_t first_
   for (auto entry = inode.pages.lower_bound(first_index); entry != inode.pages.end() && entry->first <= last_index;) {
     const auto [index, page] = *entry;
     const SimLock::Guard guard = co_await LockPage(thread, *page);
+    if (std::exchange(page->is_dirty, false)) {  // fuse_launder_folio.
+      page->is_under_writeback = true;
+      StartWriteback(inode, index, {page});
+    }
+    co_await WaitForWriteback(thread, *page);
     if (inode.pages.contains(index) && inode.pages.at(index) == page) inode.pages.erase(index);
     entry = inode.pages.upper_bound(index);
   }
 }
 
-Task<> InodeCache::TruncatePages(KernelThread& thread, Inode& inode, uint64_t size) {
-  if (const auto entry = inode.pages.find(size / kPageSize); size % kPageSize != 0 && entry != inode.pages.end()) {
-    const std::shared_ptr<Page> page = entry->second;
+Task<> InodeCache::TruncatePages(KernelThread& thread, Inode& inode, uint64_t begin, uint64_t end) {
+  for (auto entry = inode.pages.lower_bound(begin / kPageSize);
+       entry != inode.pages.end() && entry->first * kPageSize < end;) {
+    const auto [index, page] = *entry;
     const SimLock::Guard guard = co_await LockPage(thread, *page);
-    std::fill(page->data.begin() + static_cast<ptrdiff_t>(size % kPageSize), page->data.end(), '\0');
+    co_await WaitForWriteback(thread, *page);
+    const uint64_t first = std::max(begin, index * kPageSize) - index * kPageSize;
+    const uint64_t length = std::min(end - index * kPageSize, kPageSize) - first;
+    if (length < kPageSize) {
+      page->data.replace(first, length, length, '\0');
+    } else if (inode.pages.contains(index) && inode.pages.at(index) == page) {
+      page->is_dirty = false;
+      inode.pages.erase(index);
+    }
+    entry = inode.pages.upper_bound(index);
   }
-  co_await DropPages(thread, inode, (size + kPageSize - 1) / kPageSize);
 }
 
 }  // namespace firn::sim

@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 
+#include "io/task_scope.h"
 #include "sim/kernel/fuse_connection.h"
 
 namespace firn::sim {
@@ -18,6 +19,9 @@ struct Page {
   bool is_valid = false;
   SimLock lock;
   bool has_request = false;  // The holder of the lock waits for the mount.
+  bool is_dirty = false;
+  bool is_under_writeback = false;
+  Notifier writeback_ended;
 };
 
 // Groups of attributes, which the kernel invalidates separately.
@@ -46,6 +50,11 @@ struct Inode {
   SimLock lock;
   std::weak_ptr<Dentry> alias;  // Of a directory.
   std::map<uint64_t, std::shared_ptr<Page>> pages;
+  // By handle. Writebacks use the first, and delay its RELEASE through the pointer.
+  std::map<uint64_t, std::shared_ptr<bool>> mapped_files;
+  bool holds_writebacks = false;  // fuse_set_nowrite.
+  int sent_writeback_count = 0;
+  Notifier writebacks_changed;
 };
 using InodePointer = std::shared_ptr<Inode>;
 
@@ -81,18 +90,25 @@ class InodeCache {
   Task<int> SetAttributes(KernelThread& thread, Inode& inode, fuse_setattr_in change);
 
   // invalidate_inode_pages2_range.
-  static Task<> DropPages(KernelThread& thread, Inode& inode, uint64_t first_index = 0,
-                          uint64_t last_index = UINT64_MAX);
+  Task<> DropPages(KernelThread& thread, Inode& inode, uint64_t first_index = 0, uint64_t last_index = UINT64_MAX);
   static Task<SimLock::Guard> LockPage(KernelThread& thread, Page& page);
+  Task<> WriteDirtyPages(KernelThread& thread, Inode& inode, uint64_t first_index = 0,
+                         uint64_t last_index = UINT64_MAX);
+  static Task<> WaitForWriteback(KernelThread& thread, Page& page);
+  // truncate_pagecache_range, for the bytes [begin, end).
+  static Task<> TruncatePages(KernelThread& thread, Inode& inode, uint64_t begin, uint64_t end = UINT64_MAX);
 
  private:
   // Without the size.
   void StoreAttributes(Inode& inode, const fuse_attr_out& reply);
-  static Task<> TruncatePages(KernelThread& thread, Inode& inode, uint64_t size);
+  // For adjacent pages that are marked as under writeback.
+  void StartWriteback(Inode& inode, uint64_t first_index, std::vector<std::shared_ptr<Page>> pages);
+  Task<> RunWriteback(InodePointer inode, uint64_t first_index, std::vector<std::shared_ptr<Page>> pages);
 
   FuseConnection& connection_;
   Versions versions_ = {1, 1};
   std::map<uint64_t, std::weak_ptr<Inode>> inodes_;
+  TaskScope writebacks_;
 };
 
 TimePoint ToExpiry(uint64_t seconds, uint32_t nanoseconds);

@@ -75,7 +75,7 @@ Task<int> KernelModel::InvalidateInode(KernelThread& thread, fuse_notify_inval_i
   if (notification.off < 0) co_return 0;
   const uint64_t last_index =
       notification.len <= 0 ? UINT64_MAX : (notification.off + notification.len - 1) / kPageSize;
-  co_await InodeCache::DropPages(thread, *inode, notification.off / kPageSize, last_index);
+  co_await inodes_.DropPages(thread, *inode, notification.off / kPageSize, last_index);
   co_return 0;
 }
 

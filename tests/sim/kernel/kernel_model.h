@@ -12,12 +12,14 @@ namespace firn::sim {
 class KernelModel {
  public:
   using Path = std::filesystem::path;
+  static constexpr int kNoAppendFlag = 0x20;  // RWF_NOAPPEND.
 
   struct File {
     DentryPointer dentry;
     uint64_t handle = 0;
     int flags = 0;
-    std::shared_ptr<bool> read_ahead_reference = std::make_shared<bool>();  // Shared with the copies that fills use.
+    bool is_direct = false;                                                 // FOPEN_DIRECT_IO.
+    std::shared_ptr<bool> read_ahead_reference = std::make_shared<bool>();  // Shared with fills and writebacks.
   };
 
   explicit KernelModel(Function<void(std::string request)> deliver) : connection_(std::move(deliver)) {}
@@ -43,7 +45,7 @@ class KernelModel {
   // rmdir or unlink.
   Task<int> Remove(KernelThread& thread, Path path, bool is_directory);
   Task<int> Rename(KernelThread& thread, Path source, Path target, unsigned flags);
-  // `flags` has an access mode, and may have O_CREAT and O_EXCL.
+  // `flags` has an access mode, and may have O_CREAT, O_EXCL, O_APPEND and O_DIRECT. The last two allow no read.
   Task<int> Open(KernelThread& thread, Path path, int flags, File& file);
 
   // ---- Calls on descriptors. A transfer lies within one page.
@@ -53,7 +55,13 @@ class KernelModel {
   // With `uses_attributes` it is pread. Otherwise it uses the cached size and pages, as sendfile and a mapping do.
   Task<int> Read(KernelThread& thread, const File& file, uint64_t offset, size_t length, bool uses_attributes,
                  std::string& data);
-  Task<int> Write(KernelThread& thread, const File& file, uint64_t offset, std::string data);
+  // With `call_flags`, which are RWF_APPEND or kNoAppendFlag, it is pwritev2.
+  Task<int> Write(KernelThread& thread, const File& file, uint64_t offset, std::string data, int call_flags = 0);
+  Task<int> PunchHole(KernelThread& thread, const File& file, uint64_t offset, uint64_t length);
+  // Through a shared mapping, which lasts until the close. EFAULT stands for SIGBUS.
+  Task<int> Store(KernelThread& thread, const File& file, uint64_t offset, std::string data);
+  // sync_file_range or the periodic writeback.
+  Task<int> WriteBack(KernelThread& thread, const File& file);
   Task<int> Truncate(KernelThread& thread, const File& file, uint64_t size);
   Task<int> Sync(KernelThread& thread, const File& file);
 
@@ -95,6 +103,11 @@ class KernelModel {
   // fuse_entry_unlinked.
   void RecordUnlink(Dentry& dentry);
   Task<> ReleaseFile(File file);
+
+  // These two run with the inode locked.
+  Task<int> WriteThroughPage(KernelThread& thread, const File& file, uint64_t offset, std::string data);
+  Task<int> WriteDirectly(KernelThread& thread, const File& file, uint64_t offset, std::string data);
+  Task<int> SendWrite(KernelThread& thread, const File& file, uint64_t offset, std::string data);
 
   Task<int> ReadValidPage(KernelThread& thread, const File& file, uint64_t index, std::shared_ptr<Page>& page);
   // Without `sleeper` it is a read-ahead.

@@ -1,5 +1,6 @@
 // The part of KernelModel that serves calls on descriptors, after mm/filemap.c and fs/fuse/file.c.
 #include <fcntl.h>
+#include <sys/uio.h>
 
 #include "sim/kernel/kernel_model.h"
 
@@ -14,6 +15,8 @@ Task<> KernelModel::ReleaseFile(File file) {
 
 Task<int> KernelModel::Close(KernelThread& thread, File& file) {
   const SystemCallScope scope(thread, SYS_close, {});
+  co_await inodes_.WriteDirtyPages(thread, *file.dentry->inode);
+  file.dentry->inode->mapped_files.erase(file.handle);
   const fuse_flush_in request = {.fh = file.handle, .lock_owner = static_cast<uint64_t>(thread.process)};
   const FuseConnection::Reply reply =
       co_await connection_.Call(thread, FUSE_FLUSH, file.dentry->inode->node_id, EncodeParts(request));
@@ -115,33 +118,79 @@ Task<int> KernelModel::Read(KernelThread& thread, const File& file, uint64_t off
   co_return 0;
 }
 
-// fuse_perform_write. A page that the write leaves invalid stays locked until the reply.
-Task<int> KernelModel::Write(KernelThread& thread, const File& file, uint64_t offset, std::string data) {
-  Inode& inode = *file.dentry->inode;
-  const SystemCallScope scope(thread, SYS_pwrite64, {inode.node_id, 0, data.size(), offset});
-  const SimLock::Guard guard = co_await thread.AcquireLock(inode.lock);
-  inode.is_size_unstable = inode.is_extending = offset + data.size() > inode.attributes.size;
-  LockedPage locked = co_await LockPageAt(thread, inode, offset / kPageSize);
-  locked.page->data.replace(offset % kPageSize, data.size(), data);
-  locked.page->is_valid |= data.size() == kPageSize;
-  if (locked.page->is_valid) locked.guard.reset();
+Task<int> KernelModel::SendWrite(KernelThread& thread, const File& file, uint64_t offset, std::string data) {
   const fuse_write_in request = {.fh = file.handle,
                                  .offset = offset,
                                  .size = static_cast<uint32_t>(data.size()),
                                  .flags = static_cast<uint32_t>(file.flags)};
   const FuseConnection::Reply reply =
-      co_await connection_.Call(thread, FUSE_WRITE, inode.node_id, EncodeParts(request) + data);
-  if (reply.error_number != 0) locked.page->is_valid = false;
-  locked.guard.reset();
+      co_await connection_.Call(thread, FUSE_WRITE, file.dentry->inode->node_id, EncodeParts(request) + data);
+  FIRN_CHECK(reply.error_number != 0 || DecodePart<fuse_write_out>(reply.body).size == data.size(),
+             "a write within one page is short");
+  co_return reply.error_number;
+}
+
+// fuse_perform_write. A page that the write leaves invalid stays locked until the reply.
+Task<int> KernelModel::WriteThroughPage(KernelThread& thread, const File& file, uint64_t offset, std::string data) {
+  Inode& inode = *file.dentry->inode;
+  inode.is_size_unstable = inode.is_extending = offset + data.size() > inode.attributes.size;
+  LockedPage locked = co_await LockPageAt(thread, inode, offset / kPageSize);
+  co_await InodeCache::WaitForWriteback(thread, *locked.page);
+  locked.page->data.replace(offset % kPageSize, data.size(), data);
+  locked.page->is_valid |= data.size() == kPageSize;
+  if (locked.page->is_valid) locked.guard.reset();
+  const int error_number = co_await SendWrite(thread, file, offset, std::move(data));
+  if (error_number != 0) locked.page->is_valid = false;
+  co_return error_number;
+}
+
+// fuse_direct_io. Only generic_file_direct_write, for a cached descriptor, drops the page again.
+Task<int> KernelModel::WriteDirectly(KernelThread& thread, const File& file, uint64_t offset, std::string data) {
+  Inode& inode = *file.dentry->inode;
+  const uint64_t index = offset / kPageSize;
+  co_await inodes_.WriteDirtyPages(thread, inode, index, index);
+  co_await inodes_.DropPages(thread, inode, index, index);
+  thread.stack = "vfs_write";
+  const int error_number = co_await SendWrite(thread, file, offset, std::move(data));
+  thread.stack = {};
+  if (error_number == 0 && !file.is_direct) co_await inodes_.DropPages(thread, inode, index, index);
+  co_return error_number;
+}
+
+Task<int> KernelModel::Write(KernelThread& thread, const File& file, uint64_t offset, std::string data,
+                             int call_flags) {
+  Inode& inode = *file.dentry->inode;
+  const SystemCallScope scope(thread, call_flags == 0 ? SYS_pwrite64 : SYS_pwritev2,
+                              {inode.node_id, 0, data.size(), offset, 0, static_cast<uint64_t>(call_flags)});
+  const SimLock::Guard guard = co_await thread.AcquireLock(inode.lock);
+  if (call_flags == RWF_APPEND || ((file.flags & O_APPEND) != 0 && call_flags != kNoAppendFlag))
+    offset = inode.attributes.size;
+  const uint64_t end = offset + data.size();
+  const bool is_direct = file.is_direct || (file.flags & O_DIRECT) != 0;
+  const int error_number = co_await (is_direct ? WriteDirectly(thread, file, offset, std::move(data))
+                                               : WriteThroughPage(thread, file, offset, std::move(data)));
   co_await thread.Preempt();
   inodes_.RaiseVersion(inode);
-  if (reply.error_number == 0) {
-    FIRN_CHECK(DecodePart<fuse_write_out>(reply.body).size == data.size(), "a write within one page is short");
-    inode.attributes.size = std::max<uint64_t>(inode.attributes.size, offset + data.size());
-  }
+  if (error_number == 0) inode.attributes.size = std::max<uint64_t>(inode.attributes.size, end);
   inode.RecordModification();
   inode.is_size_unstable = inode.is_extending = false;
-  co_return reply.error_number;
+  co_return error_number;
+}
+
+// fuse_file_fallocate.
+Task<int> KernelModel::PunchHole(KernelThread& thread, const File& file, uint64_t offset, uint64_t length) {
+  Inode& inode = *file.dentry->inode;
+  const SystemCallScope scope(thread, SYS_fallocate, {inode.node_id});
+  const SimLock::Guard guard = co_await thread.AcquireLock(inode.lock);
+  co_await inodes_.WriteDirtyPages(thread, inode, offset / kPageSize);
+  const fuse_fallocate_in request = {
+      .fh = file.handle, .offset = offset, .length = length, .mode = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE};
+  const FuseConnection::Reply reply =
+      co_await connection_.Call(thread, FUSE_FALLOCATE, inode.node_id, EncodeParts(request));
+  if (reply.error_number != 0) co_return reply.error_number;
+  co_await InodeCache::TruncatePages(thread, inode, offset, offset + length);
+  inode.RecordModification();
+  co_return 0;
 }
 
 Task<int> KernelModel::Truncate(KernelThread& thread, const File& file, uint64_t size) {
@@ -154,6 +203,7 @@ Task<int> KernelModel::Sync(KernelThread& thread, const File& file) {
   Inode& inode = *file.dentry->inode;
   const SystemCallScope scope(thread, SYS_fsync, {inode.node_id});
   const SimLock::Guard guard = co_await thread.AcquireLock(inode.lock);
+  co_await inodes_.WriteDirtyPages(thread, inode);
   co_return (co_await connection_.Call(thread, FUSE_FSYNC, inode.node_id, EncodeParts(fuse_fsync_in{file.handle})))
       .error_number;
 }

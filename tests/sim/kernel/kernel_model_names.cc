@@ -255,21 +255,20 @@ Task<int> KernelModel::TryOpen(KernelThread& thread, Path path, int flags, File&
   Inode& inode = *lookup.dentry->inode;
   if (inode.IsDirectory()) co_return EISDIR;
   const auto drops_pages = [&] { return (opened->open_flags & FOPEN_KEEP_CACHE) == 0; };
-  if (opened && drops_pages()) co_await InodeCache::DropPages(thread, inode);
+  if (opened && drops_pages()) co_await inodes_.DropPages(thread, inode);
   if (const int error_number = co_await inodes_.UpdateAttributes(thread, inode, kPermissionFields)) {
     if (opened) background_.Spawn(ReleaseFile({lookup.dentry, opened->fh, flags}));
     co_return error_number;
   }
   if (!opened) {
-    const fuse_open_in request = {.flags = static_cast<uint32_t>(flags & O_ACCMODE)};
+    const fuse_open_in request = {.flags = static_cast<uint32_t>(flags & (O_ACCMODE | O_APPEND | O_DIRECT))};
     const FuseConnection::Reply reply =
         co_await connection_.Call(thread, FUSE_OPEN, inode.node_id, EncodeParts(request));
     if (reply.error_number != 0) co_return reply.error_number;
     opened = DecodePart<fuse_open_out>(reply.body);
-    if (drops_pages()) co_await InodeCache::DropPages(thread, inode);
+    if (drops_pages()) co_await inodes_.DropPages(thread, inode);
   }
-  FIRN_CHECK((opened->open_flags & FOPEN_DIRECT_IO) == 0, "the model has no direct I/O");
-  file = {lookup.dentry, opened->fh, flags};
+  file = {lookup.dentry, opened->fh, flags, /*is_direct=*/(opened->open_flags & FOPEN_DIRECT_IO) != 0};
   co_return 0;
 }
 

@@ -37,6 +37,7 @@ struct KernelThread {
   Function<Duration()> draw_delay;
   char state = 'S';
   bool waits_for_page = false;
+  bool is_traceable = true;
   std::string_view stack;  // The functions that /proc shows, where the mount depends on them.
   uint64_t cpu_ticks = 0;
   int system_call = SYS_nanosleep;

@@ -84,7 +84,7 @@ std::string SimulatedKernel::ReadThreadFile(pid_t thread, std::string_view name)
     return fmt::format("{} (caller) {} 0 0 0 0 0 0 0 0 0 0 {} 0 0 0 0 0 1 0 0", thread, state->state, state->cpu_ticks);
   if (name == "wchan") return state->state != 'D' ? "0" : state->waits_for_page ? "folio_wait_bit" : "down_write";
   if (name == "stack") return state->state == 'R' ? "" : std::string(state->stack);
-  if (name != "syscall") return {};
+  if (name != "syscall" || !state->is_traceable) return {};
   return state->state == 'R' ? "running\n"
                              : fmt::format("{} {:#x} 0x1 0x1\n", state->system_call, fmt::join(state->arguments, " "));
 }

@@ -12,7 +12,25 @@ class KernelDriver {
  public:
   struct Call {
     // kOpen opens the one descriptor that the later kinds use. kSend reads without a GETATTR. kNotify writes `text`.
-    enum class Kind { kStat, kChmod, kMknod, kUnlink, kRename, kOpen, kRead, kSend, kWrite, kTruncate, kNotify };
+    // kPunch makes a hole of one byte, and kDirectWrite sets O_DIRECT for that call.
+    enum class Kind {
+      kStat,
+      kChmod,
+      kMknod,
+      kUnlink,
+      kRename,
+      kOpen,
+      kRead,
+      kSend,
+      kWrite,
+      kTruncate,
+      kStore,
+      kAppend,
+      kPunch,
+      kSync,
+      kDirectWrite,
+      kNotify
+    };
 
     Kind kind = Kind::kStat;
     std::string text;  // A path, or the data.

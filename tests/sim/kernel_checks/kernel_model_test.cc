@@ -83,6 +83,8 @@ class KernelModelTest : public testing::TestWithParam<std::string> {
   uint64_t mtime_ = 1;
   int removal_error_ = 0;
   CallPointer last_call_;
+  fuse_write_in last_write_ = {};
+  std::string written_data_;
 
  private:
   fuse_attr GetAttributes(uint64_t node) const {
@@ -128,7 +130,11 @@ class KernelModelTest : public testing::TestWithParam<std::string> {
         return {0, std::string(std::min<uint64_t>(request.size, size_ - std::min(size_, request.offset)), 'x')};
       }
       case FUSE_WRITE:
-        return {0, EncodeParts(fuse_write_out{.size = DecodePart<fuse_write_in>(body).size})};
+        last_write_ = DecodePart<fuse_write_in>(body);
+        written_data_ = body.substr(sizeof last_write_);
+        return {0, EncodeParts(fuse_write_out{.size = last_write_.size})};
+      case FUSE_FALLOCATE:
+        return {};
       default:
         return {ENOSYS};
     }
@@ -326,6 +332,47 @@ TEST_P(KernelModelTest, FailedStoreRaisesTheSizeAndAShortFillLowersIt) {
   EXPECT_EQ(last_call_->size, 1U);
   EXPECT_EQ(Trace(kSend, "", 170), "");
   EXPECT_EQ(last_call_->size, 0U);
+}
+
+TEST_P(KernelModelTest, InvalidationWritesADirtyPageUpToTheSizeAndBlocksStores) {
+  Trace(kOpen, "d/f");
+  EXPECT_EQ(Trace(kStore, "a"), "read 3");
+  EXPECT_EQ(Trace(kStore, "b", 1), "");
+  const CallPointer sync = StartAndHold(FUSE_WRITE, kSync);
+  EXPECT_EQ(written_data_, "ab" + std::string(size_ - 2, 'x'));
+  const CallPointer store = Start(kStore, "c");
+  EXPECT_TRUE(IsBlocked(store));
+  SendHeldReply();
+  Finish(sync);
+  Finish(store);
+  Finish(InvalidateFile(/*offset=*/0));
+  EXPECT_EQ(written_data_.substr(0, 3), "cbx");
+  EXPECT_EQ(Trace(kSend), "read 3");
+}
+
+TEST_P(KernelModelTest, DirectWriteFollowsTheWritebackOfItsPageAndDropsIt) {
+  Trace(kOpen, "d/f");
+  Trace(kStore, "a");
+  EXPECT_EQ(Trace(kDirectWrite, "b"), "write 3, write 3");
+  EXPECT_EQ(written_data_, "b");
+  EXPECT_EQ(Trace(kSend), "read 3");
+}
+
+TEST_P(KernelModelTest, HoleFollowsTheWritebackOfItsPageAndZeroesIt) {
+  Trace(kOpen, "d/f");
+  Trace(kStore, "ab");
+  EXPECT_EQ(Trace(kPunch, "", 1), "write 3");
+  EXPECT_EQ(Trace(kStore, "c"), "");
+  Trace(kSync);
+  EXPECT_EQ(written_data_.substr(0, 3), std::string("c\0x", 3));
+}
+
+TEST_P(KernelModelTest, AppendBeginsAtTheCachedSize) {
+  Trace(kOpen, "d/f");
+  const uint64_t cached_size = std::exchange(size_, 200);
+  Finish(InvalidateFile());
+  EXPECT_EQ(Trace(kAppend, "a"), "write 3");
+  EXPECT_EQ(last_write_.offset, cached_size);
 }
 
 }  // namespace

@@ -6,9 +6,12 @@
 #include <sys/mount.h>
 #include <sys/sendfile.h>
 #include <sys/stat.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 #include <thread>
+
+#include <absl/cleanup/cleanup.h>
 
 #include "runtime/kernel.h"
 #include "runtime/local_file.h"
@@ -19,11 +22,14 @@
 namespace firn::sim {
 namespace {
 
+constexpr size_t kMappingSize = 4096;
+
 class LinuxDriver : public KernelDriver {
  public:
   ~LinuxDriver() override {
     umount2(directory_.GetPath().c_str(), MNT_FORCE | MNT_DETACH);
     threads_.clear();
+    if (mapping_ != MAP_FAILED) munmap(mapping_, kMappingSize);
   }
 
   bool Mount() {
@@ -84,6 +90,24 @@ class LinuxDriver : public KernelDriver {
         return pwrite(file_.Get(), call.text.data(), call.text.size(), offset);
       case kTruncate:
         return ftruncate(file_.Get(), offset);
+      case kStore:
+        if (mapping_ == MAP_FAILED) mapping_ = mmap(nullptr, kMappingSize, PROT_WRITE, MAP_SHARED, file_.Get(), 0);
+        if (mapping_ == MAP_FAILED) return -1;
+        call.text.copy(static_cast<char*>(mapping_) + offset, call.text.size());
+        return 0;
+      case kAppend: {
+        const iovec data = {call.text.data(), call.text.size()};
+        return pwritev2(file_.Get(), &data, 1, 0, RWF_APPEND);
+      }
+      case kPunch:
+        return fallocate(file_.Get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, 1);
+      case kSync:
+        return fsync(file_.Get());
+      case kDirectWrite: {
+        fcntl(file_.Get(), F_SETFL, O_DIRECT);
+        const absl::Cleanup clear_flag = [&] { fcntl(file_.Get(), F_SETFL, 0); };
+        return pwrite(file_.Get(), call.text.data(), call.text.size(), offset);
+      }
       case kNotify:
         // The bytes that the header counts beyond `text` are unreadable.
         return Kernel().WriteMessage(
@@ -96,6 +120,7 @@ class LinuxDriver : public KernelDriver {
   TemporaryDirectory directory_;
   UniqueDescriptor device_{open("/dev/fuse", O_RDWR | O_NONBLOCK | O_CLOEXEC)};
   UniqueDescriptor file_;
+  void* mapping_ = MAP_FAILED;
   std::vector<std::jthread> threads_;
 };
 

@@ -1,4 +1,5 @@
 #include <fcntl.h>
+#include <sys/uio.h>
 
 #include "sim/kernel/kernel_model.h"
 #include "sim/kernel_checks/kernel_driver.h"
@@ -53,6 +54,18 @@ class ModelDriver : public KernelDriver {
         return model_.Write(thread, file_, call.offset, call.text);
       case kTruncate:
         return model_.Truncate(thread, file_, call.offset);
+      case kStore:
+        return model_.Store(thread, file_, call.offset, call.text);
+      case kAppend:
+        return model_.Write(thread, file_, 0, call.text, RWF_APPEND);
+      case kPunch:
+        return model_.PunchHole(thread, file_, call.offset, 1);
+      case kSync:
+        return model_.Sync(thread, file_);
+      case kDirectWrite:
+        direct_file_ = file_;
+        direct_file_.flags |= O_DIRECT;
+        return model_.Write(thread, direct_file_, call.offset, call.text);
       default:
         return model_.WriteMessage(thread, call.text);
     }
@@ -62,6 +75,7 @@ class ModelDriver : public KernelDriver {
   std::deque<std::string> requests_;
   KernelModel model_{[this](std::string request) { requests_.push_back(std::move(request)); }};
   KernelModel::File file_;
+  KernelModel::File direct_file_;
   TaskScope calls_;
 };
 

@@ -12,12 +12,13 @@ namespace {
 
 constexpr Duration kMaxCallDuration = 30s;
 // Writes and fsync calls wait for each other without a bound while they succeed, and a close for up to a minute.
+// A store's fault waits for writes and writebacks that keep its page locked, and then for the page's fill.
 constexpr Duration kMaxWriteDuration = 90s;
 constexpr Duration kRetryDelay = 100ms;
 
 Task<> ReportTimeoutLater(std::string description) {
-  const bool is_write =
-      description.starts_with("write") || description.starts_with("fsync") || description.starts_with("close");
+  const bool is_write = description.starts_with("write") || description.starts_with("fsync") ||
+                        description.starts_with("close") || description.starts_with("store");
   const Duration timeout = is_write ? kMaxWriteDuration : kMaxCallDuration;
   co_await Sleep(timeout);
   ReportViolation("{} takes over {} s", description, timeout / 1s);

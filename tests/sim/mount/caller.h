@@ -4,6 +4,7 @@
 #include "sim/mount/file_history.h"
 #include "sim/mount/name_history.h"
 #include "sim/mount/scenario.h"
+#include "sim/mount/shared_content.h"
 #include "sim/mount/time_history.h"
 
 namespace firn::sim {
@@ -23,6 +24,7 @@ struct WorkloadState {
   std::deque<FileHistory> files;
   std::deque<std::vector<NameCall>> name_calls;
   std::map<std::string, TimeHistory> directory_times;
+  SharedContent content;
   uint32_t last_stamp = 0;
   uint64_t call_count = 0;
   uint64_t failed_call_count = 0;
@@ -46,6 +48,10 @@ class SimulatedCaller {
   Task<> RunFileCalls();
   // Changes its own names in kQueueDirectories.
   Task<> RunQueueCalls();
+  // Maps, writes and appends to the file of WorkloadState::content. The other two precede and follow all such calls.
+  Task<> RunContentCalls();
+  Task<> PrepareContent();
+  Task<> CheckFinalContent();
 
  private:
   // Returns false at the end of the run.
@@ -64,10 +70,19 @@ class SimulatedCaller {
   Task<> ChangeMode(FileHistory& history);
   Task<> ChangeContent(FileHistory& history, KernelModel::File& file);
 
+  SharedContent::Value DrawValue();
+  // Runs an fsync or a close.
+  Task<int> SyncStores(std::string_view call_name, Task<int> call);
+  Task<> UseBlock(const KernelModel::File& file);
+  Task<> StoreBlock(const KernelModel::File& file, uint64_t block);
+  Task<> WriteBlock(const KernelModel::File& file, uint64_t block);
+  Task<> AppendRecord(const KernelModel::File& file);
+
   WorkloadState& state_;
   Random& random_;
   KernelModel& model_;
   KernelThread& thread_;
+  std::vector<SharedContent::Store> unsynced_stores_;
 };
 
 }  // namespace firn::sim

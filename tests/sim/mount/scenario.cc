@@ -6,10 +6,11 @@ namespace firn::sim {
 
 std::string MountScenario::ToString() const {
   constexpr std::array kFaultNames = {"no faults", "slow callers", "paused mounts", "outages"};
-  return fmt::format("{}; {} shards, {} mounts{}; {} name, {} file and {} queue callers each; delays of up to {} ms",
-                     kFaultNames.at(static_cast<size_t>(faults)), config.shard_count, mount_count,
-                     cache_file_names ? " that cache file names" : "", name_caller_count, file_caller_count,
-                     queue_caller_count, ToMilliseconds(max_caller_delay));
+  return fmt::format(
+      "{}; {} shards, {} mounts{}; {} name, {} file, {} queue and {}{} content callers each; delays of up to {} ms",
+      kFaultNames.at(static_cast<size_t>(faults)), config.shard_count, mount_count,
+      cache_file_names ? " that cache file names" : "", name_caller_count, file_caller_count, queue_caller_count,
+      content_caller_count, can_trace_callers ? "" : " untraceable", ToMilliseconds(max_caller_delay));
 }
 
 MountScenario DrawMountScenario(Random& random, MountVariant variant) {
@@ -42,6 +43,12 @@ MountScenario DrawMountScenario(Random& random, MountVariant variant) {
     scenario.queue_caller_count = random.ChooseOneOf({5, 20, 80});
     scenario.max_think_time = 2s;
     scenario.duration = 60s;
+  }
+  if (variant.has_mappings) {
+    scenario.name_caller_count = scenario.file_caller_count = scenario.queue_caller_count = 0;
+    scenario.content_caller_count = random.ChooseOneOf({1, 2, 3});
+    scenario.append_probability = random.ChooseOneOf({0.0, 0.05, 0.5});
+    scenario.can_trace_callers = random.Draw(0.7);
   }
   if (variant.splits_directories) {
     scenario.config.split_name_count = random.ChooseOneOf({1, 2});

@@ -12,6 +12,7 @@ struct MountVariant {
   bool splits_directories = false;
   bool has_takeovers = false;
   bool has_lock_chains = false;
+  bool has_mappings = false;
 };
 
 // What a seed decides before the run.
@@ -36,6 +37,9 @@ struct MountScenario {
   int name_caller_count = 0;
   int file_caller_count = 0;
   int queue_caller_count = 0;
+  int content_caller_count = 0;
+  double append_probability = 0;  // These two are for the content callers.
+  bool can_trace_callers = true;
   size_t contested_path_count = 0;  // Fewer give more equal calls at once.
   size_t read_ahead_page_count = 1;
   Duration max_latency{};

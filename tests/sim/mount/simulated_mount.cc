@@ -58,6 +58,7 @@ SimulatedMount::Daemon& SimulatedMount::AddDaemon(std::string_view init_request)
                     .on_ready = [this] { is_ready_ = true; },
                     .takes_over = !init_request.empty()};
   daemon.dispatcher.cache_file_names = options_.cache_file_names;
+  daemon.dispatcher.can_trace_all_callers = false;  // See KernelThread::is_traceable.
   daemon.dispatcher.init_request = init_request;
   daemon.process.Invoke([&] {
     daemon.session = CreateSession(daemon.dispatcher, host_.descriptor);

@@ -25,10 +25,15 @@ class MountSimulation {
     spdlog::warn("{}", scenario_.ToString());
     StartProcesses();
     world_.Run(CreateTree());
+    if (scenario_.content_caller_count > 0) world_.Run(AddCaller(mounts_.front()).PrepareContent());
     state_.end_time = world_.GetNow() + scenario_.duration;
     StartCallers();
     while (world_.GetNow() < state_.end_time) InjectFault();
     world_.Run(tasks_.WaitUntilAtMost(0));
+    if (scenario_.content_caller_count > 0) {
+      world_.RunFor(kSettleTimeout);
+      for (SimulatedMount& mount : mounts_) world_.Run(AddCaller(mount).CheckFinalContent());
+    }
     uint64_t request_count = 0;
     for (SimulatedMount& mount : mounts_) {
       const FuseConnection& connection = mount.GetModel().GetConnection();
@@ -98,16 +103,19 @@ class MountSimulation {
     }
   }
 
+  SimulatedCaller& AddCaller(SimulatedMount& mount) {
+    KernelThread& thread = kernel_.AddThread(mount.GetHost());
+    thread.draw_delay = [this] { return DrawDelay(); };
+    return callers_.emplace_back(state_, mount.GetModel(), thread);
+  }
+
   void StartCallers() {
     for (SimulatedMount& mount : mounts_) {
       for (const auto& [caller_count, run] : {std::pair(scenario_.name_caller_count, &SimulatedCaller::RunNameCalls),
                                               {scenario_.file_caller_count, &SimulatedCaller::RunFileCalls},
-                                              {scenario_.queue_caller_count, &SimulatedCaller::RunQueueCalls}}) {
-        for (int index = 0; index < caller_count; ++index) {
-          KernelThread& thread = kernel_.AddThread(mount.GetHost());
-          thread.draw_delay = [this] { return DrawDelay(); };
-          tasks_.Spawn((callers_.emplace_back(state_, mount.GetModel(), thread).*run)());
-        }
+                                              {scenario_.queue_caller_count, &SimulatedCaller::RunQueueCalls},
+                                              {scenario_.content_caller_count, &SimulatedCaller::RunContentCalls}}) {
+        for (int index = 0; index < caller_count; ++index) tasks_.Spawn((AddCaller(mount).*run)());
       }
       tasks_.Spawn(FreeDentries(mount.GetModel().GetDentries()));
       if (has_takeovers_) tasks_.Spawn(RepeatTakeovers(mount));
