@@ -6,4 +6,4 @@
 - **Cause:** `cp` gave the download the object's mode, and the node opened it for writing.
 - **Fix:** The command back end makes each download writable, unless it is a link to the object.
 - **Cost:** One `lstat` for each download.
-- **Test:** `test_download_of_a_write_protected_volume_is_writable`.
+- **Test:** `test_volume_is_recalled_into_a_read_only_file`.

@@ -189,6 +189,8 @@ class ArchiveServer final : public Service {
     status.set_copies_repaired(repairer_.GetRepairedCount());
     status.set_bad_copies_found(store_->GetBadCopyCount());
     scrubber_.FillStatus(status);
+    // Its free space is that of an empty spool, so the scheduler would keep choosing it.
+    if (is_spool_full_) status.set_is_failing_writes(true);
     status.set_total_bytes(space_.total_bytes);
     status.set_available_bytes(space_.available_bytes);
     space_requested_.NotifyAll();
@@ -200,6 +202,7 @@ class ArchiveServer final : public Service {
   Task<> MeasureSpace() {
     while (true) {
       if (const Result<DiskSpace> space = co_await store_->GetDevice().GetSpace(); space.ok()) space_ = *space;
+      if (uploader_) is_spool_full_ = (co_await store_->GetDevice().CheckWritable()).code() == pb::BUSY;
       co_await space_requested_.Wait(GetNow() + kSpaceMeasurementInterval);
     }
   }
@@ -388,6 +391,7 @@ class ArchiveServer final : public Service {
   Evacuator evacuator_;
   MapFollower map_follower_;
   DiskSpace space_;
+  bool is_spool_full_ = false;
   Notifier space_requested_;
   TaskScope tasks_;
   RpcServer server_;

@@ -199,6 +199,12 @@ Task<> VolumeRepacker::RunImportScans() {
   }
 }
 
+bool VolumeRepacker::HasRetirement() const {
+  return std::ranges::any_of(catalog_.ListVolumesToRepack(), [this](VolumeId volume) {
+    return catalog_.FindVolume(volume)->repack_reason() == pb::REPACK_RETIRED;
+  });
+}
+
 Task<> VolumeRepacker::RunRepacks() {
   while (true) {
     needs_new_round_ = false;
@@ -207,7 +213,10 @@ Task<> VolumeRepacker::RunRepacks() {
       current_volume_ = volume;
       Status status = co_await MoveVolume(volume);
       // Without an idle drive the next volume would time out too, and skipping would lose the order.
-      while (status.code() == pb::TIMED_OUT && !needs_new_round_) status = co_await MoveVolume(volume);
+      while (status.code() == pb::TIMED_OUT && !needs_new_round_ && !HasRetirement())
+        status = co_await MoveVolume(volume);
+      // A retirement needs no idle drive, so its next attempt must not wait for one.
+      if (status.code() == pb::TIMED_OUT) needs_new_round_ = true;
       RecordResult(volume, status);
       current_volume_ = 0;
     }
@@ -260,9 +269,9 @@ void VolumeRepacker::RecordResult(VolumeId volume, const Status& status) {
 Task<Status> VolumeRepacker::MoveVolume(VolumeId volume) {
   const Result<DiskSpace> space = co_await store_.GetDevice().GetRepackingSpace();
   FIRN_CO_RETURN_IF_ERROR(space);
-  // Moving only a part would use up the space that a sparser volume needs.
+  // Moving only a part would use up the space that a sparser volume needs. A spool regains it with each upload.
   const uint64_t live_bytes = catalog_.FindVolume(volume).value_or(pb::VolumeRecord()).live_bytes();
-  if (live_bytes > space->available_bytes) {
+  if (live_bytes > space->available_bytes && !store_.HasBackend()) {
     co_return Status(pb::NO_SPACE, fmt::format("it has {} live bytes, and the node has space for {}", live_bytes,
                                                space->available_bytes));
   }
@@ -271,6 +280,11 @@ Task<Status> VolumeRepacker::MoveVolume(VolumeId volume) {
     std::vector<CatalogEntry> copies = catalog_.ListVolumeCopies(volume, cursor, kMaxBatchSize);
     if (copies.empty()) co_return result;
     cursor = copies.back();
+    for (const auto& [id, record] : copies) {
+      if (record.size() <= space->available_bytes) continue;
+      co_return Status(pb::NO_SPACE, fmt::format("the copy of FID {:#x} has {} bytes, and the node has space for {}",
+                                                 id.fid, record.size(), space->available_bytes));
+    }
     Status status = co_await MoveCopies(volume, std::move(copies));
     if (!status.ok() && status.code() != pb::CORRUPTED && status.code() != pb::NOT_ARCHIVED) co_return status;
     if (result.ok() || status.code() == pb::NOT_ARCHIVED) result = std::move(status);

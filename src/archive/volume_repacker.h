@@ -44,6 +44,7 @@ class VolumeRepacker {
   Task<> RunBackgroundSelection();
   Task<> RunImportScans();
 
+  bool HasRetirement() const;
   Task<> RunRepacks();
   std::vector<VolumeId> PlanRound();
   void RecordResult(VolumeId volume, const Status& status);

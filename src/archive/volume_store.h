@@ -31,6 +31,7 @@ class VolumeStore {
   VolumeStore(std::unique_ptr<VolumeDevice> device, NodeId node, std::unique_ptr<Catalog> catalog);
 
   NodeId GetNode() const { return node_; }
+  bool HasBackend() const { return seal_delay_.has_value(); }
   Catalog& GetCatalog() { return *catalog_; }
   VolumeDevice& GetDevice() { return *device_; }
   const VolumeRecovery& GetRecovery() const { return recovery_; }

@@ -5,6 +5,7 @@
 
 #include "archive/spool/site_digest.h"
 #include "common/escape.h"
+#include "common/retry_delays.h"
 #include "storage/record_store.h"
 
 namespace firn {
@@ -13,6 +14,7 @@ namespace {
 // In the catalog: the CopyRecord of the last download, which outlasts the migration of its file.
 constexpr const char* kWitnessKey = "W";
 constexpr Duration kLossLifetime = 15s;
+constexpr int kMaxSizeAttemptCount = 5;
 constexpr int kMaxWitnessQueryCount = 32;  // In one search. The next one continues it.
 
 Status MakeUnavailable(const Status& status) { return {pb::UNAVAILABLE, status.message()}; }
@@ -32,9 +34,20 @@ Task<Result<std::optional<uint64_t>>> SiteArchive::GetSize(std::string key) {
   co_return std::optional(*size);
 }
 
+// An import has millions of queries, so some fail. `has_failed` spares the others their attempts during an outage.
+Task<Result<std::optional<uint64_t>>> SiteArchive::GetSizeWithRetries(std::string key, bool& has_failed) {
+  for (int attempt = 1;; ++attempt) {
+    Result<std::optional<uint64_t>> size = co_await GetSize(key);
+    has_failed |= !size.ok() && attempt == kMaxSizeAttemptCount;
+    if (size.code() != pb::UNAVAILABLE || has_failed) co_return size;
+    co_await Sleep(attempt * kForegroundRetryDelay);
+  }
+}
+
 Task<Result<pb::SiteObjectSizesResponse>> SiteArchive::GetSizes(const pb::SiteObjectSizesRequest& request) {
   std::vector<Task<Result<std::optional<uint64_t>>>> queries;
-  for (const std::string& key : request.keys()) queries.push_back(GetSize(key));
+  bool has_failed = false;
+  for (const std::string& key : request.keys()) queries.push_back(GetSizeWithRetries(key, has_failed));
   pb::SiteObjectSizesResponse response;
   for (const Result<std::optional<uint64_t>>& size : co_await WhenAll(std::move(queries))) {
     FIRN_CO_RETURN_IF_ERROR(size);

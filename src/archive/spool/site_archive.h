@@ -40,6 +40,7 @@ class SiteArchive {
   Task<bool> HasObject(const pb::CopyRecord& copy);
   // No value for an absent object.
   Task<Result<std::optional<uint64_t>>> GetSize(std::string key);
+  Task<Result<std::optional<uint64_t>>> GetSizeWithRetries(std::string key, bool& has_failed);
 
   static constexpr size_t kMaxQueryCount = 64;
 

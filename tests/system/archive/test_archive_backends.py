@@ -529,14 +529,3 @@ def test_concurrent_parts_survive_s3_faults(cluster, backend):
     cluster.run_firn("hsm", "release", path)
     assert_same_bytes(path.read_bytes(), content)
     assert get_archive_status(cluster)["bad_copies_found"] == 0
-
-
-def test_download_of_a_write_protected_volume_is_writable(cluster, backend):
-    """A node that is not root could not install it otherwise."""
-    content = cluster.create_released_file("file", FILE_SIZE)
-    for path in backend.directory.glob("objects/*/*.volume"):
-        path.chmod(0o444)
-
-    assert_same_bytes((cluster.mounts[0] / "file").read_bytes(), content)
-
-    assert {path.stat().st_mode & 0o777 for path in cluster.directory.glob("data/archive-*/volumes/*/*")} == {0o600}

@@ -20,7 +20,6 @@ pytestmark = pytest.mark.cluster_options(**SINGLE_NODE_OPTIONS)
 
 
 @pytest.mark.cluster_options(archive_drives=2, archive_mount_latency="2s", repack_delay="0s", archive_seal_delay="1s")
-@reproduces_open_bug("a retirement never ends while a background repack waits for an idle drive", is_slow=True)
 def test_retirement_ends_beside_a_waiting_repack(cluster, backend):
     def store_files(*names):
         for name in names:
@@ -54,7 +53,6 @@ def test_retirement_ends_beside_a_waiting_repack(cluster, backend):
 
 @requires_root
 @pytest.mark.cluster_options(archive_nodes=1, archive_volume_size="2MiB")
-@reproduces_open_bug("an imported volume with more live bytes than half of the spool cannot be retired")
 def test_imported_volume_above_half_of_the_spool_is_retired(cluster, backend):
     rows = write_volumes(cluster, {f"run-{index}": make_content(index, MIB) for index in range(40)}, [0])
     number = rows[0][-2]

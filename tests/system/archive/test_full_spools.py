@@ -59,7 +59,6 @@ def test_full_node_uploads_to_a_new_backend(stopped_cluster):
 
 
 @pytest.mark.cluster_options(archive_nodes=3, archive_drives=9, archive_volume_size="2MiB")
-@reproduces_open_bug("the scheduler keeps choosing a node whose spool is full, so all archives stop", is_slow=True)
 def test_archives_use_the_other_nodes_while_one_spool_is_full(cluster, backend):
     for index, size in enumerate([72 * MIB, 64 * MIB, 64 * MIB]):
         move_to_tmpfs(cluster, f"archive-{index}", size)

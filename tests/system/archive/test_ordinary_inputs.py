@@ -46,7 +46,6 @@ def test_repeated_import_accepts_a_restored_sparse_file(cluster):
     assert json.loads(run_import(cluster, manifest).stdout)["already_imported"] == 1
 
 
-@reproduces_open_bug("a piped import drops a directory's line if the next line, of a file in it, is bad")
 def test_piped_import_applies_a_directory_line_before_a_bad_line(cluster):
     (directory := cluster.mounts[0] / "lab").mkdir(0o755)
     (row,) = write_volumes(cluster, {"lab/file": b"data"}, [0])

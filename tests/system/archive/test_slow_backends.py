@@ -27,7 +27,6 @@ def assert_objects_are_imported(cluster, backend, count, import_stat_prologue):
     assert len(os.listdir(cluster.mounts[0] / "run")) == count
 
 
-@reproduces_open_bug("one failed import-stat ends the whole import, instead of being repeated")
 def test_import_repeats_a_failed_stat(cluster, backend):
     assert_objects_are_imported(
         cluster, backend, 100, f'[ "$2" != 50 ] || ! mkdir {backend.directory}/failed || exit 1'

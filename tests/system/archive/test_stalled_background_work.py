@@ -23,7 +23,6 @@ def count_copies(cluster, *names):
 
 @pytest.mark.timeout(300)
 @pytest.mark.cluster_options(archive_nodes=1, archive_volume_size="1MiB")
-@reproduces_open_bug("eight unreadable volumes keep all slots for background recalls, so no rebuild runs", is_slow=True)
 def test_readable_volumes_are_rebuilt_beside_unreadable_ones(stopped_cluster, backend):
     cluster = stopped_cluster
     cluster.start_all()

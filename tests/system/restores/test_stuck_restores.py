@@ -50,7 +50,6 @@ def restart_as_user(cluster, node, backend):
 
 
 @pytest.mark.cluster_options(archive_nodes=1)
-@reproduces_open_bug("a node without privileges repeats each recall for ever if `get` creates a read-only file")
 def test_volume_is_recalled_into_a_read_only_file(stopped_cluster, backend):
     cluster = stopped_cluster
     cluster.start_all()
