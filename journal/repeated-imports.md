@@ -23,6 +23,9 @@ existed before; the command then writes the record there afterwards, and the fil
 creation. The records of directories and links are written just after their creation. So an import that is killed
 between the two can apply those few lines once more.
 
+A directory's line also records its owner and mode, for the case that it is skipped and a new line needs the removed
+directory. The first version kept them only in the command's memory, which [exposed files](bugs/reimported-directory-is-public.md).
+
 The same line is sometimes meant to be imported again, for example after a trial import and `rm -r`. The summary
 therefore counts the skipped lines and names `--reapply`.
 

@@ -306,7 +306,8 @@ Task<Result<std::set<ObjectId>>> VolumeRepacker::FindUnprotectedImports(const st
     store_.AdoptCopy(object);
     if (FindRedundancyFault(router_.GetMap(), object, /*retires_imports=*/true) != RedundancyFault::kNone) {
       ids.insert(id);
-      faulty_objects.push_back(object);
+      // A request for a bad copy would keep its repair pending, and the retirement would never report it.
+      if (!catalog_.FindCopy(id).value_or(pb::CopyRecord()).is_bad()) faulty_objects.push_back(object);
       continue;
     }
     for (const pb::ArchiveLocation& location : object.locations()) {

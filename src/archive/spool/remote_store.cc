@@ -5,6 +5,8 @@
 #include <set>
 #include <tuple>
 
+#include <spdlog/spdlog.h>
+
 #include "archive/imported_volume.h"
 #include "archive/spool/backend_check.h"
 #include "archive/task_limits.h"
@@ -115,6 +117,14 @@ Task<Status> RemoteStore::PutIdentity(ObjectKind kind) {
 }
 
 Task<Status> RemoteStore::CheckIdentity(ObjectKind kind) {
+  if (kind == ObjectKind::kVolume && !substitute_name_.empty()) {
+    const std::string name = substitute_name_;
+    if ((co_await backend_->GetSize(name)).ok()) co_return Status();
+  }
+  co_return co_await CheckIdentityObject(kind);
+}
+
+Task<Status> RemoteStore::CheckIdentityObject(ObjectKind kind) {
   const Result<uint64_t> size = co_await backend_->GetSize(GetIdentityName(kind));
   if (size.ok() && *size == identity_content_.size()) co_return Status();
   if (!size.ok() && size.code() != pb::NOT_FOUND) co_return MakeUnavailable(size.status());
@@ -127,8 +137,11 @@ Task<Status> RemoteStore::CheckIdentity(ObjectKind kind) {
 // A store of version 0.4.0 has no such object. One of the node's volumes proves the medium, and only a store that has
 // had neither needs no proof.
 Task<Status> RemoteStore::EstablishVolumeIdentity(const Listing& listing) {
-  const Status absence = co_await CheckIdentity(ObjectKind::kVolume);
-  if (absence.ok()) catalog_.SetHasVolumeIdentity(true);
+  const Status absence = co_await CheckIdentityObject(ObjectKind::kVolume);
+  if (absence.ok()) {
+    catalog_.SetHasVolumeIdentity(true);
+    substitute_name_.clear();
+  }
   if (absence.detail() != pb::NOT_FOUND) co_return absence;
   std::set<VolumeId> volumes;
   const std::vector<VolumeId> expected_volumes = ListExpectedVolumes(catalog_, kMaxWitnessCount);
@@ -139,9 +152,18 @@ Task<Status> RemoteStore::EstablishVolumeIdentity(const Listing& listing) {
     if (witness.empty() && (co_await backend_->GetSize(GetVolumeObjectName(volume))).ok())
       witness = GetVolumeObjectName(volume);
   }
-  if (witness.empty() && (!volumes.empty() || catalog_.GetSummary().has_volume_identity()))
+  if (witness.empty() && (!volumes.empty() || catalog_.GetSummary().has_volume_identity())) {
+    substitute_name_.clear();
     co_return MakeUnavailable(fmt::format("{}; it has none of the node's volumes either", absence.message()));
-  FIRN_CO_RETURN_IF_ERROR(MakeUnavailable(co_await PutIdentity(ObjectKind::kVolume)));
+  }
+  if (const Status status = co_await PutIdentity(ObjectKind::kVolume); !status.ok()) {
+    // The store may be full, and only the removal of volumes frees it. The next listing tries again.
+    if (substitute_name_.empty())
+      spdlog::warn("cannot store {}: {}", GetIdentityName(ObjectKind::kVolume), status.message());
+    substitute_name_ = witness.empty() ? identity_name_ : witness;
+    co_return Status();
+  }
+  substitute_name_.clear();
   if (!witness.empty() && (co_await backend_->GetSize(witness)).code() == pb::NOT_FOUND) {
     // The object has gone below a bare mount point. If its removal is late, a later listing creates it again.
     std::ignore = co_await backend_->Remove(GetIdentityName(ObjectKind::kVolume));
@@ -274,6 +296,7 @@ Task<Status> RemoteStore::ConfirmDownload(std::string name, FileDigest digest) {
 }
 
 Task<Status> RemoteStore::CheckIdentityContent(ObjectKind kind) {
+  if (!substitute_name_.empty()) kind = ObjectKind::kMetadata;
   const std::string name = GetIdentityName(kind);
   // A rule of the site may have moved it to tape with the volumes.
   if (kind == ObjectKind::kVolume) FIRN_CO_RETURN_IF_ERROR(MakeUnavailable(co_await backend_->Prepare(name)));

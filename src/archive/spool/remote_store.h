@@ -63,6 +63,7 @@ class RemoteStore {
 
  private:
   std::string GetIdentityName(VolumeBackend::ObjectKind kind) const;
+  Task<Status> CheckIdentityObject(VolumeBackend::ObjectKind kind);
   Task<Status> PutIdentity(VolumeBackend::ObjectKind kind);
   // Checks the volumes' identity object, and creates an absent one if the medium proves to be the right one.
   Task<Status> EstablishVolumeIdentity(const Listing& listing);
@@ -76,6 +77,8 @@ class RemoteStore {
   Catalog& catalog_;
   const std::string identity_name_;
   const std::string identity_content_;
+  // While the volumes' identity object cannot be stored, the object that has justified the attempt. Otherwise empty.
+  std::string substitute_name_;
 };
 
 }  // namespace firn

@@ -248,8 +248,7 @@ Task<Status> Importer::ImportBatch(const ManifestReader& reader, ManifestBatch& 
     progress_.skipped_count += batch.request.files_size() + (batch.link ? 1 : 0);
     co_return Status();
   }
-  if (batch.owner)
-    FIRN_CO_RETURN_IF_ERROR(co_await records_.RecordLines(batch, std::vector(1, &std::as_const(*batch.owner))));
+  if (batch.owner && IsApplied(*batch.owner)) FIRN_CO_RETURN_IF_ERROR(co_await records_.RecordOwner(batch));
   if (batch.link) co_return co_await ImportLinkBatch(reader, batch, *parent);
   co_return batch.request.files().empty() ? Status() : co_await ImportFileBatch(reader, batch, *parent);
 }
@@ -380,8 +379,7 @@ Task<Result<Fid>> Importer::PrepareDirectory(ManifestBatch& batch) {
   const auto conflicts = [&](const ManifestBatch* other) {
     return ChangesPathOf(*other, batch) || ChangesPathOf(batch, *other);
   };
-  if (GetFeatureLevel(maps_.GetMap()) >= kFormat5Level)
-    FIRN_CO_RETURN_IF_ERROR(co_await records_.MarkRecordedLines(batch));
+  if (HasLineRecords()) FIRN_CO_RETURN_IF_ERROR(co_await records_.MarkRecordedLines(batch));
   while (std::any_of(preparing_batches_.begin(), position, conflicts)) co_await directory_prepared_.Wait();
   const auto is_applied = [this](const pb::Import::File& line) { return IsApplied(line); };
   const bool sets_owner = batch.owner && IsApplied(*batch.owner);
@@ -392,8 +390,7 @@ Task<Result<Fid>> Importer::PrepareDirectory(ManifestBatch& batch) {
     if (!existing.ok() || !adds_names) co_return existing;
   }
   // The import may end before SetAttributes, so a private directory is created with its mode.
-  const uint32_t mode = sets_owner ? batch.owner->mode() : kImplicitDirectoryMode;
-  if (sets_owner) absent_directories_.erase(batch.directory);
+  const std::optional<uint32_t> mode = sets_owner ? std::optional(batch.owner->mode()) : std::nullopt;
   const Result<Fid> directory = co_await ResolveDirectory(batch.directory, mode);
   if (directory.ok() && sets_owner) FIRN_CO_RETURN_IF_ERROR(co_await SetOwner(*directory, *batch.owner));
   co_return directory;
@@ -404,7 +401,6 @@ Task<Result<Fid>> Importer::FindDirectory(const ManifestBatch& batch) {
   const Result<InodeInfo> inode = co_await client_.LookupPath(caller_, batch.directory);
   if (inode.code() != pb::NOT_FOUND && inode.code() != pb::NOT_DIRECTORY) FIRN_CO_RETURN_IF_ERROR(inode);
   const bool exists = inode.ok() && S_ISDIR(inode->attributes.mode());
-  if (batch.owner && !exists) absent_directories_[batch.directory] = *batch.owner;
   if (batch.owner && !(exists && HasOwnerAndMode(inode->attributes, *batch.owner))) ++progress_.skipped_count;
   co_return exists ? inode->attributes.fid() : Fid{0};
 }
@@ -419,7 +415,7 @@ Task<Status> Importer::SetOwner(Fid directory, const pb::Import::File& line) {
   co_return (co_await client_.SetAttributes(caller_, std::move(change))).status();
 }
 
-Task<Result<Fid>> Importer::ResolveDirectory(std::string path, uint32_t mode) {
+Task<Result<Fid>> Importer::ResolveDirectory(std::string path, std::optional<uint32_t> mode) {
   if (path.empty()) co_return kRootFid;
   if (directories_.size() >= kMaxCachedDirectories) directories_.clear();
   const auto [entry, is_new] = directories_.try_emplace(path, std::make_shared<Directory>());
@@ -434,17 +430,20 @@ Task<Result<Fid>> Importer::ResolveDirectory(std::string path, uint32_t mode) {
 
 // Every directory is placed by a hash. The client's own policy keeps a deep subtree on one shard, which would then take
 // all the batches in flight.
-Task<Result<Fid>> Importer::CreateDirectory(const std::string& path, uint32_t mode) {
+Task<Result<Fid>> Importer::CreateDirectory(const std::string& path, std::optional<uint32_t> mode) {
   const size_t name_begin = path.rfind('/') + 1;
   const std::string name = path.substr(name_begin);
   const Result<Fid> parent =
-      co_await ResolveDirectory(path.substr(0, std::max<size_t>(name_begin, 1) - 1), kImplicitDirectoryMode);
+      co_await ResolveDirectory(path.substr(0, std::max<size_t>(name_begin, 1) - 1), std::nullopt);
   FIRN_CO_RETURN_IF_ERROR(parent);
-  const auto line = absent_directories_.extract(path);
+  Result<std::optional<pb::Import::File>> owner = std::optional<pb::Import::File>();
+  if (!mode && HasLineRecords()) owner = co_await records_.FindOwner(path);
+  FIRN_CO_RETURN_IF_ERROR(owner);
+  if (*owner) mode = (*owner)->mode();
   const Result<pb::Attributes> created =
-      co_await client_.CreateDirectory(caller_, *parent, name, line ? line.mapped().mode() : mode,
+      co_await client_.CreateDirectory(caller_, *parent, name, mode.value_or(kImplicitDirectoryMode),
                                        GetImportShard(config_, path), /*ignores_quotas=*/true);
-  if (created.ok() && line) FIRN_CO_RETURN_IF_ERROR(co_await SetOwner(created->fid(), line.mapped()));
+  if (created.ok() && *owner) FIRN_CO_RETURN_IF_ERROR(co_await SetOwner(created->fid(), **owner));
   if (created.ok()) co_return created->fid();
   if (created.code() != pb::ALREADY_EXISTS) co_return created.status();
   const Result<InodeInfo> existing = co_await client_.LookupForTraversal(caller_, *parent, name);

@@ -68,9 +68,11 @@ class Importer {
   Task<Result<Fid>> PrepareDirectory(ManifestBatch& batch);
   Task<Result<Fid>> FindDirectory(const ManifestBatch& batch);
   Task<Status> SetOwner(Fid directory, const pb::Import::File& line);
-  // `mode` applies only if the last component is absent.
-  Task<Result<Fid>> ResolveDirectory(std::string path, uint32_t mode);
-  Task<Result<Fid>> CreateDirectory(const std::string& path, uint32_t mode);
+  // `mode` applies only if the last component is absent. Without it, the directory is created as its recorded line
+  // describes it, if it has one.
+  Task<Result<Fid>> ResolveDirectory(std::string path, std::optional<uint32_t> mode);
+  Task<Result<Fid>> CreateDirectory(const std::string& path, std::optional<uint32_t> mode);
+  bool HasLineRecords() { return GetFeatureLevel(maps_.GetMap()) >= kFormat5Level; }
 
   Network& network_;
   const ClusterConfig& config_;
@@ -83,8 +85,6 @@ class Importer {
   MapClient maps_;
   std::unique_ptr<ArchiveClient> archive_;
   LineRecords records_;
-  // The skipped lines of absent directories, by path. A directory that a new line needs gets that owner and mode.
-  std::map<std::string, pb::Import::File> absent_directories_;
   std::map<uint64_t, uint64_t> volume_sizes_;
   std::map<std::string, std::shared_ptr<Directory>> directories_;
   std::list<const ManifestBatch*> preparing_batches_;  // Those in PrepareDirectory, in the order of their lines.

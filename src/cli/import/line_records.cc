@@ -2,7 +2,6 @@
 
 #include <set>
 
-#include "cluster/import_methods.h"
 #include "common/checksum.h"
 #include "common/coding.h"
 
@@ -39,12 +38,19 @@ ShardId GetImportShard(const ClusterConfig& config, std::string_view path) {
   return kFirstShard + ComputeHash(path) % config.shard_count;
 }
 
+template <typename Response>
+Task<Result<Response>> LineRecords::CallShard(std::string_view directory, Method<pb::ImportedLines, Response> method,
+                                              pb::ImportedLines request) {
+  request.set_directory_hash(ComputeHash(directory));
+  co_return co_await router_.Call(GetImportShard(config_, directory), method, request, GetNow() + timeout_);
+}
+
 Task<Status> LineRecords::MarkRecordedLines(ManifestBatch& batch) {
   pb::ImportedLines request;
-  request.set_directory_hash(ComputeHash(batch.directory));
+  const uint64_t directory_hash = ComputeHash(batch.directory);
   std::vector<pb::Import::File*> lines;
   const auto add_line = [&](LineKind kind, pb::Import::File& file, std::string_view link_target) {
-    file.set_directory_hash(request.directory_hash());
+    file.set_directory_hash(directory_hash);
     file.set_line_hash(HashLine(kind, file, link_target));
     request.add_line_hashes(file.line_hash());
     lines.push_back(&file);
@@ -54,8 +60,7 @@ Task<Status> LineRecords::MarkRecordedLines(ManifestBatch& batch) {
     add_line(batch.link->is_symbolic ? LineKind::kSymbolicLink : LineKind::kHardLink, batch.link->file,
              batch.link->target);
   for (pb::Import::File& file : *batch.request.mutable_files()) add_line(LineKind::kFile, file, {});
-  const Result<pb::ImportedLines> response = co_await router_.Call(
-      GetImportShard(config_, batch.directory), methods::kFindImportedLines, request, GetNow() + timeout_);
+  const Result<pb::ImportedLines> response = co_await CallShard(batch.directory, methods::kFindImportedLines, request);
   FIRN_CO_RETURN_IF_ERROR(response);
   const std::set<uint64_t> recorded_hashes(response->line_hashes().begin(), response->line_hashes().end());
   for (pb::Import::File* line : lines) line->set_only_compares(recorded_hashes.contains(line->line_hash()));
@@ -64,14 +69,27 @@ Task<Status> LineRecords::MarkRecordedLines(ManifestBatch& batch) {
 
 Task<Status> LineRecords::RecordLines(const ManifestBatch& batch, std::vector<const pb::Import::File*> lines) {
   pb::ImportedLines request;
-  request.set_directory_hash(ComputeHash(batch.directory));
   for (const pb::Import::File* line : lines) {
     if (line->line_hash() != 0 && !line->only_compares()) request.add_line_hashes(line->line_hash());
   }
   if (request.line_hashes().empty()) co_return Status();
-  co_return (co_await router_.Call(GetImportShard(config_, batch.directory), methods::kRecordImportedLines, request,
-                                   GetNow() + timeout_))
-      .status();
+  co_return (co_await CallShard(batch.directory, methods::kRecordImportedLines, request)).status();
+}
+
+Task<Status> LineRecords::RecordOwner(const ManifestBatch& batch) {
+  if (batch.owner->line_hash() == 0) co_return Status();
+  pb::ImportedLines request;
+  request.add_line_hashes(batch.owner->line_hash());
+  request.mutable_owner()->set_uid(batch.owner->uid());
+  request.mutable_owner()->set_gid(batch.owner->gid());
+  request.mutable_owner()->set_mode(batch.owner->mode());
+  co_return (co_await CallShard(batch.directory, methods::kRecordImportedLines, request)).status();
+}
+
+Task<Result<std::optional<pb::Import::File>>> LineRecords::FindOwner(std::string path) {
+  const Result<pb::ImportedLines> response = co_await CallShard(path, methods::kFindImportedLines, {});
+  FIRN_CO_RETURN_IF_ERROR(response);
+  co_return response->has_owner() ? std::optional(response->owner()) : std::nullopt;
 }
 
 }  // namespace firn

@@ -1,9 +1,12 @@
 #pragma once
 
+#include <optional>
+#include <string>
 #include <string_view>
 #include <vector>
 
 #include "cli/import/manifest.h"
+#include "cluster/import_methods.h"
 #include "cluster/shard_router.h"
 
 // How an import knows the lines that an earlier one has applied, whatever has become of their paths. The hashes are
@@ -22,8 +25,16 @@ class LineRecords {
   Task<Status> MarkRecordedLines(ManifestBatch& batch);
   // Records those `lines` of `batch` that have a hash.
   Task<Status> RecordLines(const ManifestBatch& batch, std::vector<const pb::Import::File*> lines);
+  // Records the directory's own line of `batch`, if it has a hash, with its owner and mode.
+  Task<Status> RecordOwner(const ManifestBatch& batch);
+  // The owner and mode that a line has last given the directory `path`.
+  Task<Result<std::optional<pb::Import::File>>> FindOwner(std::string path);
 
  private:
+  template <typename Response>
+  Task<Result<Response>> CallShard(std::string_view directory, Method<pb::ImportedLines, Response> method,
+                                   pb::ImportedLines request);
+
   ShardRouter& router_;
   const ClusterConfig& config_;
   const Duration timeout_;

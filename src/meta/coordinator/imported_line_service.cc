@@ -15,6 +15,8 @@ Task<Result<pb::ImportedLines>> FindImportedLines(LeaderContext& context, const 
   for (const uint64_t line_hash : request.line_hashes()) {
     if (HasImportedLine(context.GetState(), request.directory_hash(), line_hash)) response.add_line_hashes(line_hash);
   }
+  if (auto owner = context.GetState().GetRecord<pb::Import::File>(MakeImportedOwnerKey(request.directory_hash())))
+    *response.mutable_owner() = *std::move(owner);
   co_return response;
 }
 

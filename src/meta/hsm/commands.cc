@@ -98,8 +98,9 @@ void ApplyCommand(ShardState& state, const pb::HsmCommand& command, pb::HsmResul
   for (const auto& relocation : command.relocate().relocations()) ApplyRelocation(state, relocation);
   for (const auto& item : command.release_lost_files().items()) ApplyLostChunk(state, item);
   for (const auto& object : command.forget_objects().objects()) ForgetObject(state, object);
-  for (const uint64_t line_hash : command.record_imported_lines().line_hashes())
-    RecordImportedLine(state, command.record_imported_lines().directory_hash(), line_hash);
+  const pb::ImportedLines& lines = command.record_imported_lines();
+  for (const uint64_t line_hash : lines.line_hashes()) RecordImportedLine(state, lines.directory_hash(), line_hash);
+  if (lines.has_owner()) state.Put(MakeImportedOwnerKey(lines.directory_hash()), lines.owner().SerializeAsString());
   if (command.has_advance_purge_clock_ns()) {
     state.mutable_uncounted_header().set_purge_clock_ns(state.header().purge_clock_ns() +
                                                         command.advance_purge_clock_ns());

@@ -13,6 +13,11 @@ inline void RecordImportedLine(ShardState& state, uint64_t directory_hash, uint6
   state.Put(MakeKey(Table::kImportedLine, directory_hash, line_hash), "");
 }
 
+// No line has the hash 0.
+inline std::string MakeImportedOwnerKey(uint64_t directory_hash) {
+  return MakeKey(Table::kImportedLine, directory_hash, uint64_t{0});
+}
+
 // For a `file` whose name is absent. Returns whether it is to be created, and then records its line.
 inline bool ClaimImportedLine(ShardState& state, const pb::Import::File& file) {
   if (file.line_hash() == 0) return true;

@@ -21,6 +21,7 @@ class SimObjectStore::Backend final : public VolumeBackend {
     Result<std::string> content = co_await (*file)->Read(0, kGiB);
     FIRN_CO_RETURN_IF_ERROR(content);
     FIRN_CO_RETURN_IF_ERROR(co_await StartCall(conditions_.latency));
+    if (conditions_.is_full) co_return Status(pb::IO_ERROR, "injected lack of space");
     // The identity is written once, and is never verified by a download.
     if (!IsHidden(name))
       store_.objects_[name] = name.starts_with("owner-") ? *content : DistortTransfer(*std::move(content));

@@ -24,6 +24,7 @@ struct BackendConditions {
   int empty_listing_count = 0;             // This many further listings omit all volumes and indexes.
 
   bool is_down = false;
+  bool is_full = false;                   // Each Put fails.
   bool looks_empty = false;               // As a bare mount point: no object exists, and a Put succeeds and is lost.
   bool hides_volumes = false;             // The same, only for the names that end in ".volume".
   double error_probability = 0;           // Half of these calls take effect.

@@ -59,13 +59,14 @@ def test_repeated_import_keeps_the_changes_of_users(shared_cluster, directory):
     assert describe_tree(directory) == changed_tree | imported_tree | dict.fromkeys(("kept", "hard"), (1234, 0o600))
 
 
-def test_new_line_recreates_a_removed_directory_with_its_owner_and_mode(shared_cluster, directory):
+@pytest.mark.parametrize("skipped_line_count", [0, 2])
+def test_new_line_recreates_a_removed_directory_with_its_owner_and_mode(shared_cluster, directory, skipped_line_count):
     rows = [[f"{directory.name}/private/", 0, 7, 8, "700"]]
     rows += write_volumes(shared_cluster, {f"{directory.name}/private/{name}": b"data" for name in ("old", "sub/new")})
     import_rows(shared_cluster, rows[:-1])
     shutil.rmtree(directory / "private")
 
-    assert import_rows(shared_cluster, rows) == (0, [1, 0, 2, 0])
+    assert import_rows(shared_cluster, rows[skipped_line_count:]) == (0, [1, 0, 2 - skipped_line_count, 0])
 
     assert describe_tree(directory)["private"] == (7, 0o700)
     assert os.listdir(directory / "private") == ["sub"]

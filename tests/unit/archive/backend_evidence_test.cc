@@ -175,6 +175,25 @@ TEST_F(BackendEvidenceTest, StoreWithoutAVolumeIdentityGetsOneOnlyBesideAVolume)
   EXPECT_FALSE(GetNodeStatus(kFirstNode).has_storage_error());
 }
 
+TEST_F(BackendEvidenceTest, FullStoreWithoutAVolumeIdentityRemovesItsEmptyVolumes) {
+  for (uint64_t number : {1, 2}) ArchiveAndStore({{number, 1000}});
+  GetStore().GetObjects().erase(GetVolumeIdentityName());
+  GetStore().GetConditions().is_full = true;
+  nodes[0]->Restart();
+  world.RunFor(1min);
+  EXPECT_FALSE(GetNodeStatus(kFirstNode).has_storage_error());
+  GetStore().GetConditions().hides_volumes = true;
+  world.RunFor(1min);
+  ExpectNoBadCopies();
+  GetStore().GetConditions().hides_volumes = false;
+  Purge(kFirstNode, {{1, 1000}});
+  world.RunFor(1min);
+  EXPECT_FALSE(GetStore().GetObjects().contains(GetObjectName(1)));
+  GetStore().GetConditions() = {};
+  world.RunFor(1min);
+  EXPECT_TRUE(GetStore().GetObjects().contains(GetVolumeIdentityName()));
+}
+
 TEST_F(BackendEvidenceTest, NewSettingsAreRefusedIfTheStoreLacksAVolume) {
   for (uint64_t number : {1, 2}) ArchiveAndStore({{number, 1000}});
   auto volume = GetStore().GetObjects().extract(GetObjectName(2));

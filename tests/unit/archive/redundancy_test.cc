@@ -116,6 +116,13 @@ TEST_F(SoleImportTest, RetirementWaitsForTheSecondCopyAndForTheUpload) {
   for (const NodeId node : {kFirstNode, kSecondNode}) EXPECT_EQ(Confirm(node, 1), pb::OK);
 }
 
+TEST_F(SoleImportTest, RetirementOfADamagedCopyFails) {
+  ASSERT_EQ(CorruptStoredBytes(nodes[0]->GetDisk(), MakeContent(1, 16)), 1);
+  RetireVolumeOf(1);
+  world.RunFor(30s);
+  EXPECT_EQ(GetNodeStatus(kFirstNode).volumes_with_repack_error(), 1);
+}
+
 // Version 0.4.0 has left such objects.
 TEST_F(SoleImportTest, OnlyCopyInAnOwnVolumeGetsASecond) {
   RetireVolumeOf(1);
