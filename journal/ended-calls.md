@@ -24,8 +24,8 @@ after 1 s, when the router has sent the next one anyway. All of it is soft state
 
 The check is bounded, because a live mount must not starve:
 
-- A request is rejected as overtaken at most twice. So a mount that dies during a third attempt, under contention for the same bytes or name, is
-  fenced only by the expiry. The same holds behind a backlog of over 0.5 s, and for the move of a directory, which replaces no data.
+- The repeats of an overtaken request ignore the conflicts of their first 0.1, 1 and 4 s. So a mount that dies during a repeat, under contention for the same bytes or name, can
+  still overtake a call that follows its death that closely. A request behind a backlog of over 0.5 s starts at 1 s, and so does the move of a directory, which replaces no data.
 - A read counts only if it arrives 100 ms after the request was sent, and a read from a cache is not seen at all. A check is therefore final
   once the attempt has expired.
 - On a link that has delayed an attempt or looks congested, as a partition of over 2 s does, attempts last longer, up to the deadline.
@@ -39,6 +39,8 @@ The check is bounded, because a live mount must not starve:
 - Two more `LeaderTime` fields made a request 112 instead of 84 bytes, and 41 calls timed out in `CallsBehindACongestedLinkSucceedWithoutRepeats`.
   I blamed the expiry, and lengthened it twice, to little effect. The cause was the size: that test fails with 8 more bytes, and passes with 6. So both
   times are milliseconds before the deadline.
+- A search that reached the end of the ring, or 256 entries of one file, first counted as no conflict. An independent test hid a write behind 300 others. It now counts as one.
+- Reads first waited for every late entry. With syncs of 0.8 s each entry is late, and the same test starved a listing for 10 s. A read now waits only for those that were late at its start.
 
 ## Timeouts
 

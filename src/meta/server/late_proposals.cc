@@ -81,28 +81,30 @@ std::vector<pb::Lease> ListChangedLeases(const pb::Command& command) {
 
 const std::vector<pb::Lease>& LateProposals::Add(uint64_t index, const pb::Command& command) {
   const std::vector<pb::Lease>& leases = changed_leases_[index] = ListChangedLeases(command);
-  for (auto& bit : ListBits(leases)) changed_bits_.insert(std::move(bit));
+  for (auto& bit : ListBits(leases)) changed_bits_.emplace(std::move(bit), index);
   return leases;
 }
 
 void LateProposals::Remove(uint64_t index) {
   const auto proposal = changed_leases_.extract(index);
   if (!proposal) return;
-  for (const auto& bit : ListBits(proposal.mapped())) changed_bits_.erase(changed_bits_.find(bit));
+  for (auto& bit : ListBits(proposal.mapped())) changed_bits_.erase({std::move(bit), index});
   removed_.NotifyAll();
 }
 
 Task<bool> LateProposals::WaitForAll(TimePoint deadline) {
-  const uint64_t last_index = changed_leases_.empty() ? 0 : changed_leases_.rbegin()->first;
+  const uint64_t last_index = GetLastIndex();
   while (!changed_leases_.empty() && changed_leases_.begin()->first <= last_index) {
     if (!co_await removed_.Wait(deadline)) co_return false;
   }
   co_return true;
 }
 
-bool LateProposals::HasOverlap(std::span<const pb::Lease> leases) const {
-  return !changed_bits_.empty() &&
-         std::ranges::any_of(ListBits(leases), [this](const auto& bit) { return changed_bits_.contains(bit); });
+bool LateProposals::HasOverlap(std::span<const pb::Lease> leases, uint64_t last_index) const {
+  return !changed_bits_.empty() && std::ranges::any_of(ListBits(leases), [&](const auto& bit) {
+    const auto first = changed_bits_.lower_bound({bit, 0});
+    return first != changed_bits_.end() && first->first == bit && first->second <= last_index;
+  });
 }
 
 }  // namespace firn::meta

@@ -25,7 +25,10 @@ class LateProposals {
   const std::vector<pb::Lease>& Add(uint64_t index, const pb::Command& command);
   void Remove(uint64_t index);
 
-  bool HasOverlap(std::span<const pb::Lease> leases) const;
+  // 0 if there is no entry. A read need not wait for those after the last at its start, whose calls are concurrent with
+  // it.
+  uint64_t GetLastIndex() const { return changed_leases_.empty() ? 0 : changed_leases_.rbegin()->first; }
+  bool HasOverlap(std::span<const pb::Lease> leases, uint64_t last_index = UINT64_MAX) const;
   // Returns false at `deadline`.
   Task<bool> WaitForRemoval(TimePoint deadline) { co_return co_await removed_.Wait(deadline); }
   // The same for all present entries, for a reader that cannot name what it reads.
@@ -33,8 +36,8 @@ class LateProposals {
 
  private:
   std::map<uint64_t, std::vector<pb::Lease>> changed_leases_;  // By log index.
-  std::multiset<std::tuple<Fid, std::string, uint32_t>>
-      changed_bits_;  // The FID, the name and each single bit of those.
+  // The FID, the name and each single bit of those, with the index.
+  std::set<std::pair<std::tuple<Fid, std::string, uint32_t>, uint64_t>> changed_bits_;
   Notifier removed_;
 };
 

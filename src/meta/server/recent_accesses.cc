@@ -164,10 +164,14 @@ void RecentAccesses::AccessLog::Append(const Access& access, uint64_t client_id,
 TimePoint RecentAccesses::AccessLog::FindLatestConflict(const Access& change, uint64_t client_id,
                                                         TimePoint start_time) const {
   uint64_t number = entries_.empty() ? 0 : latest_numbers_[change.key % kBucketCount];
-  for (int length = 0; length < kMaxChainLength && number > entry_count_ - entries_.size(); ++length) {
-    const Entry& entry = entries_[(number - 1) % kMaxEntryCount];
+  for (int length = 0; number != 0; ++length) {
+    // The oldest entry that remains is no older than one that it has replaced.
+    const bool is_replaced = number <= entry_count_ - entries_.size();
+    const Entry& entry = entries_[(is_replaced ? entry_count_ : number - 1) % kMaxEntryCount];
     if (entry.time <= start_time) break;
-    if (entry.client_id != client_id && AreInConflict(entry.access, change)) return entry.time;
+    if (is_replaced || length == kMaxChainLength ||
+        (entry.client_id != client_id && AreInConflict(entry.access, change)))
+      return entry.time;
     number = entry.previous_number;
   }
   return TimePoint::min();

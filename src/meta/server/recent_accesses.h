@@ -45,7 +45,7 @@ class RecentAccesses {
   void Record(const Accesses& accesses, uint64_t client_id, TimePoint now);
 
   // The time of the latest access after `start_time` by another client than `client_id` that conflicts with one of
-  // `changes`. TimePoint::min() if none is retained.
+  // `changes`. TimePoint::min() if there is none. If too many accesses have followed, it assumes one before those.
   TimePoint FindLatestConflict(const Accesses& changes, uint64_t client_id, TimePoint start_time) const;
 
  private:

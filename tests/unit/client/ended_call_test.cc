@@ -65,6 +65,10 @@ class EndedCallTest : public ClientTest {
     };
   }
 
+  Task<> CreateSymlinks() {
+    while (true) EXPECT_OK(co_await first_->CreateSymlink(root_, directory_, std::to_string(GetRandom()), "target"));
+  }
+
   void WriteNewContent() { EXPECT_OK(Run(second_, second_->Write(second_handle_, 0, kNewContent, kCoherent))); }
 
   std::string ReadByName() {
@@ -143,6 +147,29 @@ TEST_F(EndedCallTest, RequestOfADeadClientDoesNotFollowARead) {
   EXPECT_EQ(ReadByName(), kNewContent);
   world_.RunFor(5s);
   EXPECT_EQ(ReadByName(), kNewContent);
+}
+
+TEST_F(EndedCallTest, RequestOfADeadClientDoesNotFollowAWriteThatManyOthersHaveFollowed) {
+  StartDelayedCall(Call::kWrite, 900ms);
+  first_.process->Crash();
+  WriteNewContent();
+  const std::string tail(300, 'x');
+  for (size_t index = 0; index < tail.size(); ++index)
+    world_.Start(*second_.process, second_->Write(second_handle_, kNewContent.size() + index, "x", kCoherent));
+  world_.RunFor(5s);
+  EXPECT_EQ(ReadByName(), std::string(kNewContent) + tail);
+}
+
+TEST_F(EndedCallTest, ReadsDoNotStarveBehindTheLateEntriesOfASlowLog) {
+  for (sim::Process* node : meta_nodes_) node->GetDisk().GetConditions().sync_latency = 800ms;
+  for (int worker = 0; worker < 4; ++worker) {
+    first_.process->Spawn(CreateSymlinks());
+    world_.RunFor(300ms);
+  }
+  for (int round = 0; round < 10; ++round) {
+    EXPECT_OK(Run(second_, second_->ReadDirectory(root_, directory_, {})));
+    world_.RunFor(300ms);
+  }
 }
 
 TEST_F(EndedCallTest, WritesOfOtherRangesAndAppendsAreNotRepeated) {
