@@ -9,6 +9,7 @@ import pytest
 from support.campaign import run_checked_load
 from support.disk_faults import flip_bit
 from support.files import KIB, assert_same_bytes, write_file
+from support.marks import reproduces_open_bug
 from support.recovery import run_operator_command, swap_metadata_disks
 from support.waiting import wait_until
 
@@ -73,9 +74,8 @@ def delete_table(cluster, node, table):
     assert int(subprocess.check_output(command)) > 0
 
 
-@pytest.mark.cluster_options(meta_scrub_interval="0s")
-def test_backup_has_the_records_that_only_the_leader_has_lost(cluster):
-    """No record count covers extended attributes."""
+def create_attribute_that_the_leader_lacks(cluster):
+    """Needs meta_scrub_interval=0, which stands for a loss after the leader's first pass. Returns the file's path."""
     path = cluster.mounts[0] / "file"
     path.touch()
     os.setxattr(path, "user.origin", b"run 17")
@@ -94,6 +94,21 @@ def test_backup_has_the_records_that_only_the_leader_has_lost(cluster):
     delete_table(cluster, node, b"X")
     cluster.start(node)
     wait_until_leading(cluster, "meta-0")
+    return path
+
+
+@reproduces_open_bug("a leader that loses a record after its first pass answers reads of it wrongly")
+@pytest.mark.cluster_options(meta_scrub_interval="0s")
+def test_read_finds_a_record_that_only_a_verified_leader_has_lost(cluster):
+    path = create_attribute_that_the_leader_lacks(cluster)
+
+    assert os.listxattr(cluster.mounts[1] / path.name) == ["user.origin"]
+
+
+@pytest.mark.cluster_options(meta_scrub_interval="0s")
+def test_backup_has_the_records_that_only_the_leader_has_lost(cluster):
+    """No record count covers extended attributes."""
+    path = create_attribute_that_the_leader_lacks(cluster)
     backup_directory = cluster.scratch_directory / "backup"
 
     run_operator_command(cluster, "backup", "create", backup_directory)
