@@ -18,6 +18,7 @@ The bounds of a queue are a record instead of a part of the header. So the remov
 
 ## Nearly full disks
 
-A shard that was short of space recorded no file at all. Now each caller and owner has 16,384 records for archived files, about 8 MB by their size, and expiry leaves archived files alone.
+A shard that was short of space recorded no file at all. Now each caller and owner has 16,384 records from the first archived file on, about 8 MB by their size, and expiry leaves archived files alone.
+The first version recorded only archived files. But the gap of a later unarchived file in the same directory made each of them need `--fid`.
 Beyond that a removal still leaves only a gap. The two promises contradict each other there: an unlink must work on a full disk, and a record is larger than the name and the stub that it replaces.
 So some finite number of removals either fails or goes unrecorded. [The earlier attempts](bugs/deletions-fill-metadata-disks.md) show what refusing them did.

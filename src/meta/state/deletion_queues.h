@@ -18,7 +18,7 @@ enum class DeletionQueue : uint8_t {
   kRecentEmptyFiles,  // Lock files and markers, which programs create and remove at the highest rates.
   kGaps,
   kFormerNames,       // Renames of directories, and hard links other than the last.
-  kShortageArchives,  // Archived files, while the shard skips the records of other files.
+  kShortageArchives,  // Archived files and all that follow them, while the shard skips other records.
 };
 
 // A queue of the whole shard, whose bounds are in the header.

@@ -45,9 +45,12 @@ std::optional<std::string> ChooseQueueId(const ShardState& state, const pb::Step
   const pb::Attributes& attributes = inode.attributes();
   // The records of a directory's entries need that of the directory, and those of a file's links need the last one.
   if (state.header().skips_deletion_records() && !S_ISDIR(attributes.mode()) && !inode.has_deleted_links()) {
-    if (!change.has_caller_uid() || !inode.hsm().has_object()) return std::nullopt;
+    if (!change.has_caller_uid()) return std::nullopt;
     std::string id = MakeQueueId(DeletionQueue::kShortageArchives, change.caller_uid(), attributes.uid());
-    return CountPositions(state, id) < kMaxShortageRecordCount ? std::optional(std::move(id)) : std::nullopt;
+    const uint64_t count = CountPositions(state, id);
+    // A gap after the record of an archived file would leave it unknown whether that is the newest of its name.
+    const bool is_needed = inode.hsm().has_object() || count != 0;
+    return is_needed && count < kMaxShortageRecordCount ? std::optional(std::move(id)) : std::nullopt;
   }
   const DeletionQueue kind = ChooseQueue(inode, state.entry_time());
   if (!change.has_caller_uid() || kind == DeletionQueue::kArchivedFiles) return MakeQueueId(kind);

@@ -11,7 +11,7 @@ import pytest
 from support.errors import get_errno
 from support.files import KIB, MIB, assert_tree_content, create_tree, write_file
 from support.manifest import format_manifest, run_import
-from support.marks import requires_root
+from support.marks import reproduces_open_bug, requires_root
 from support.small_disks import fill_disk, free_disk, get_available_bytes, move_to_small_disks
 from support.waiting import wait_until
 
@@ -128,6 +128,25 @@ def test_unlink_works_after_undelete_records_have_used_up_the_reserve(cluster):
     fill_metadata_disks(cluster, nodes, 2 * MIB)
     wait_for_log_line(cluster, "cannot be undeleted")
     next((cluster.mounts[0] / "last").iterdir()).unlink()
+
+
+@reproduces_open_bug("on nearly full metadata disks, a user's removals of over 16,384 archived files leave no record")
+@pytest.mark.cluster_options(shards=1, meta_nodes=1, purge_delay="1h")
+def test_large_tree_that_is_deleted_on_full_disks_is_undeleted(cluster):
+    nodes = cluster.list_processes("meta")
+    move_to_small_disks(cluster, nodes, 512 * MIB)
+    import_stubs(cluster, "earlier", 10_000)
+    import_stubs(cluster, "tree", 17_000)
+    cluster.run_firn("rm", "-r", cluster.mounts[0] / "earlier")
+    fill_metadata_disks(cluster, nodes, 30 * MIB)
+    wait_for_log_line(cluster, "cannot be undeleted")
+    cluster.run_firn("rm", "-r", cluster.mounts[0] / "tree")
+    free_disk(nodes[0])
+    wait_for_log_line(cluster, "deletions are recorded again")
+
+    cluster.run_firn("undelete", "-r", cluster.mounts[0] / "tree", check=False)
+
+    assert len(os.listdir(cluster.mounts[0] / "tree")) == 17_000
 
 
 @pytest.mark.cluster_options(shards=1, meta_nodes=1)

@@ -232,12 +232,13 @@ TEST_F(UndeleteTest, RenamesEvictNoRecordOfARemovedDirectory) {
 
 TEST_F(UndeleteTest, ArchivedFileKeepsItsRecordDuringAShortageOfSpace) {
   CreateArchivedFile("archived");
-  Create(kRootFid, "empty");
+  for (const char* name : {"empty", "later"}) Create(kRootFid, name);
   pb::Command command;
   command.mutable_hsm()->mutable_trim_deletions()->set_skips_deletion_records(true);
   Apply(command);
-  EXPECT_EQ(Undelete(Remove("archived")), pb::OK);
   EXPECT_EQ(Undelete(Remove("empty")), pb::NOT_FOUND);
+  EXPECT_EQ(Undelete(Remove("archived")), pb::OK);
+  EXPECT_EQ(Undelete(Remove("later")), pb::OK);
 }
 
 TEST_F(UndeleteTest, RestoreAdoptsTheCopiesOfAFileWhoseUndeleteWasUndecidedInTheBackup) {
