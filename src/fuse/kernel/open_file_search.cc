@@ -1,6 +1,7 @@
 #include "fuse/kernel/open_file_search.h"
 
 #include <fcntl.h>
+#include <unistd.h>
 
 #include <filesystem>
 #include <vector>
@@ -13,21 +14,47 @@
 namespace firn {
 namespace {
 
-UniqueDescriptor SearchLinks(const std::filesystem::path& directory, dev_t device, Fid fid) {
-  const auto is_file = [&](const std::filesystem::path& link) {
-    return GetDevice(link) == device && GetNodeOfPath(link) == fid;
-  };
+Node FindNodeOnDevice(const std::filesystem::path& link, dev_t device) {
+  return GetDevice(link) == device ? GetNodeOfPath(link) : 0;
+}
+
+// Visits the links of `process` that lead to the mount `device`, until `visit` returns false.
+void VisitLinks(pid_t process, std::string_view directory_name, dev_t device,
+                absl::FunctionRef<bool(const std::filesystem::path&, Node)> visit) {
   std::error_code error;
-  for (std::filesystem::directory_iterator entry(directory, error); entry != end(entry); entry.increment(error)) {
-    if (!is_file(entry->path())) continue;
-    // The process may have replaced the descriptor since the check.
-    UniqueDescriptor file(open(entry->path().c_str(), O_PATH | O_CLOEXEC));
-    if (file.IsOpen() && is_file(fmt::format("/proc/thread-self/fd/{}", file.Get()))) return file;
+  for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/{}", process, directory_name), error);
+       entry != end(entry); entry.increment(error)) {
+    const Node node = FindNodeOnDevice(entry->path(), device);
+    if (node != 0 && !visit(entry->path(), node)) return;
   }
-  return UniqueDescriptor();
+}
+
+UniqueDescriptor SearchLinks(pid_t process, std::string_view directory_name, dev_t device, Fid fid) {
+  UniqueDescriptor found_file;
+  VisitLinks(process, directory_name, device, [&](const std::filesystem::path& link, Node node) {
+    if (node != fid) return true;
+    // The process may have replaced the descriptor since the check.
+    UniqueDescriptor file(open(link.c_str(), O_PATH | O_CLOEXEC));
+    if (file.IsOpen() && FindNodeOnDevice(fmt::format("/proc/thread-self/fd/{}", file.Get()), device) == fid)
+      found_file = std::move(file);
+    return !found_file.IsOpen();
+  });
+  return found_file;
 }
 
 }  // namespace
+
+std::set<Fid> ListReferencedFids(dev_t device) {
+  std::set<Fid> fids;
+  for (const pid_t process : GetKernel().ListProcesses()) {
+    if (process == getpid()) continue;
+    VisitLinks(process, "fd", device, [&](const std::filesystem::path& /*link*/, Node node) {
+      if (!NodeTable::IsAlias(node)) fids.insert(node);
+      return true;
+    });
+  }
+  return fids;
+}
 
 UniqueDescriptor FindOpenFile(dev_t device, Fid fid, pid_t first_thread,
                               absl::FunctionRef<UniqueDescriptor()> open_by_name) {
@@ -35,7 +62,7 @@ UniqueDescriptor FindOpenFile(dev_t device, Fid fid, pid_t first_thread,
   for (const std::vector<pid_t>& candidates : {std::vector<pid_t>{first_thread}, processes}) {
     for (const char* directory_name : {"fd", "map_files"}) {
       for (const pid_t process : candidates) {
-        UniqueDescriptor file = SearchLinks(fmt::format("/proc/{}/{}", process, directory_name), device, fid);
+        UniqueDescriptor file = SearchLinks(process, directory_name, device, fid);
         if (!file.IsOpen()) file = open_by_name();
         if (file.IsOpen()) return file;
       }

@@ -1,12 +1,11 @@
 #include "fuse/kernel/path_reference_reporter.h"
 
-#include <unistd.h>
-
 #include <set>
 
 #include "cluster/class_methods.h"
 #include "cluster/shard_router.h"
 #include "common/limits.h"
+#include "fuse/kernel/open_file_search.h"
 #include "fuse/kernel/submounts.h"
 #include "fuse/kernel/working_directories.h"
 #include "runtime/mount_info.h"
@@ -38,14 +37,7 @@ bool IsBelowOwnDevice(const MountTable& table, const MountInfo& mount) {
 }
 
 References SearchProcesses(dev_t device) {
-  References references;
-  for (const pid_t process : GetKernel().ListProcesses()) {
-    if (process == getpid()) continue;
-    std::error_code error;
-    for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fd", process), error); entry != end(entry);
-         entry.increment(error))
-      AddReference(entry->path(), device, references);
-  }
+  References references{.fids = ListReferencedFids(device)};
   VisitMountNamespaces([&](pid_t process, std::istream& mountinfo) {
     const MountTable table = ParseMountInfo(mountinfo);
     for (const auto& [id, mount] : table) {
