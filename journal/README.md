@@ -130,6 +130,7 @@ the code of its date, and the [manual](../docs/README.md) describes the present.
 - [The runs of the main job](main-job-runs.md) and [earlier figures](earlier-figures.md): all measurements, in order.
 - [The main job's roofline](main-job-speed.md): what limits the rate, one change at a time.
 - [The cost of the fixes of 0.4.0](cost-of-0.4.0-fixes.md): they added about 5% of CPU time.
+- [The cost of the fixes after 0.4.0](cost-of-0.5.0-fixes.md): half again the median latency of the main job.
 - [The event loop](event_loop.md): it uses epoll directly, and polls before it sleeps.
 - [The network](network.md): TLS works on memory buffers, and handshakes have their own threads.
 - [The request path](request-path.md): an output thread makes the mount's waking system calls.
