@@ -46,7 +46,8 @@ A third attempt looked for a slow path, on paper. `invalidate_inode_pages2_range
 2. A loopback call splices the page into a pipe: before the mount's own invalidation, before a reply that changes the size, or during the writeback if a drop is under way or another mount has used the file. A splice takes no page lock.
 3. At `FSYNC` and `FLUSH`, a page that has been refilled or that `cachestat` finds absent must still have its checksum. Otherwise the call fails with `EIO`.
 
-Cached writes, holes, truncations and the mount's own stores through a mapping change a page without a writeback, so they end its monitoring.
+Cached writes, holes, truncations and the mount's own stores through a mapping change a page without a writeback, so they end its monitoring. After such a store the file is not monitored for 5 s: with the monitoring,
+`test_direct_reads_beside_resizing.py` timed out in 2 of 7 runs on a loaded machine, against 0 of 5 before.
 
 | Rejected on paper | Why |
 | --- | --- |

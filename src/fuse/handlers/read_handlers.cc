@@ -52,9 +52,8 @@ Task<> ReadHandlers::FillPages(Request& request, FileHandle file, uint64_t offse
   request.HoldPageLocks();
   page_cache_.files.BeginFill(fid, files_.at(file).cache, fill, thread);
   page_cache_.dropped_pages.RecordFill(fid, offset, length);
-  // That store repairs a read which is about to fill the dropped pages.
   if (page_cache_.dropped_pages.HasPages(fid) && IsMappedBufferThread(thread))
-    page_cache_.dropped_pages.ForgetPages(fid, 0, kMaxFileSize);
+    page_cache_.dropped_pages.RecordRepairedRead(fid);
 
   std::optional<TimePoint> wait_start_time;
   bool may_restart = config_.restore_on_fault;

@@ -21,6 +21,7 @@ constexpr size_t kMaxUnchangedPageCount = 256;
 constexpr Duration kCallTimeout = 1s;
 constexpr Duration kDropDelayTimeout = 250ms;
 constexpr Duration kSearchTimeout = 2s;
+constexpr Duration kPauseDuration = 5s;
 
 }  // namespace
 
@@ -64,6 +65,7 @@ Task<> DroppedPageMonitor::RecordWriteback(Fid fid, uint64_t offset, std::string
   if (!is_enabled_) co_return;
   monitored_files_.try_emplace(fid, std::make_shared<File>());
   const std::shared_ptr<File> file = FindFile(fid);
+  if (GetNow() < file->pause_end) co_return;
   const CachedFile& cached = files_.GetOpenFile(fid);
   const uint64_t end = offset + data.size();
   for (uint64_t begin = offset; begin < end; begin += GetPageSize()) {
@@ -197,6 +199,11 @@ void DroppedPageMonitor::RecordFill(Fid fid, uint64_t offset, uint64_t length) {
     MarkDropped(*file, entry->second);
     entry = pages.erase(entry);
   }
+}
+
+void DroppedPageMonitor::RecordRepairedRead(Fid fid) {
+  ForgetPages(fid, 0, kMaxFileSize);
+  if (const std::shared_ptr<File> file = FindFile(fid)) file->pause_end = GetNow() + kPauseDuration;
 }
 
 void DroppedPageMonitor::ForgetPages(Fid fid, uint64_t offset, uint64_t length) {

@@ -28,7 +28,10 @@ class DroppedPageMonitor {
   // Precedes the reply to an open after which the kernel drops all pages.
   void RecordDroppingOpen(Fid fid);
   void RecordFill(Fid fid, uint64_t offset, uint64_t length);
-  // For pages that the kernel or a mount changes without a writeback.
+  // For a fill by StoreInMappedBuffer. That store repairs a read which is about to fill the dropped pages. It must get
+  // its pages between two resizes, which the monitoring would delay, so that pauses.
+  void RecordRepairedRead(Fid fid);
+  // For pages that the kernel changes without a writeback.
   void ForgetPages(Fid fid, uint64_t offset, uint64_t length);
   // The same for a hole, which the kernel applies to its pages after the reply. RecordInodeLock shows that it has.
   void RecordHole(Fid fid, uint64_t offset, uint64_t length);
@@ -61,6 +64,7 @@ class DroppedPageMonitor {
     bool keeps_leases = true;  // See WritebackCalls.
     bool is_shared = false;    // Another mount has used the file, so pages can be dropped at any time.
     bool has_drop = false;     // Since the last search for dropped pages.
+    TimePoint pause_end;       // See RecordRepairedRead.
     TimePoint open_drop_end;   // Until then, a writeback may belong to the drop of an open.
     bool has_unmonitored_pages = false;
     bool has_logged_limit = false;

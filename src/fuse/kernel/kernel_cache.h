@@ -131,8 +131,8 @@ class KernelCache final : public CacheObserver {
   // Precedes the reply to a rename. A thread without CPU may start the timeout of the dentry that the kernel moves.
   void RecordOwnMove(const EntryKey& source, const EntryKey& target);
   // False if no running rename has taken a name in `directory` from the cache, because the directory's lock was free.
-  Task<bool> MayBeLocked(Node directory, Duration timeout = kLeaseMargin) {
-    co_return !co_await notifier_.ProbeInodeLock(directory, GetNow() + timeout);
+  Task<bool> MayBeLocked(Node directory) {
+    co_return !co_await notifier_.ProbeInodeLock(directory, GetNow() + kLeaseMargin);
   }
 
   struct RevokedEntry {

@@ -10,8 +10,6 @@ namespace firn {
 namespace {
 
 constexpr Duration kCheckTimeout = 1s;
-// A lookup whose dentry the kernel has freed holds that lock itself.
-constexpr Duration kLockProbeTimeout = 40ms;
 
 // If the caller may not be renaming, the placeholder must not be usable. The kernel opens other types by itself.
 bool CanRefuseOpen(const pb::Attributes& attributes) {
@@ -66,7 +64,7 @@ Task<LookupGuard::Reply> LookupGuard::ChooseReply(CallRecord& call, EntryKey key
   const Fid fid = attributes->fid();
   // Each path through a private directory revalidates a directory's name. A rename would hold the parent's lock.
   if (action == RenameLoopGuard::Action::kNone && !call.IsRetryOfRemoval(key) && nodes_.IsHashed(fid) &&
-      nodes_.FindKey(fid) == key && !co_await kernel_cache_.MayBeLocked(key.first, kLockProbeTimeout)) {
+      nodes_.FindKey(fid) == key && !co_await kernel_cache_.MayBeLocked(key.first)) {
     if (MayHaveLostSource(call, key, fid)) call.ExcludeSource(call.GetLookupBefore(key).fid);
     co_return Reply::kResult;
   }
