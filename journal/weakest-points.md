@@ -47,6 +47,8 @@ All are from reading, unless the row says otherwise.
 | The test of caller inspection skips itself if calls are slow. The test of a killed mount also passes without the process that aborts its connection | `bugs/killed-mount-never-exits.md` |
 | A stub's new copy gets no name if the search of its directory takes over 2 s | |
 | Mappings and `sendfile` can show old bytes for a moment if their own mount is slow or busy with the file. A reader that gets no CPU between taking a page and reading the size can copy padding | `page-cache.md` |
+| In outages, a store's page fault took over 30 s in 5 of 560 seeds of `firn_mount_sim --mappings` | `outdated-dirty-pages.md` |
+| At a load average of 430, a reader once saw its own mount's `RWF_APPEND` record in place of another mount's. The likely cause is the 2 ms wait for the page's invalidation in `FinishWrite` | |
 | `st_blocks` is too high while the count of one call's removed extents takes over 2 s, which needs millions of them | `order-of-waits.md` |
 | An undelete that no archive node has recorded is undone by a restore, with a warning. A name hint is outdated if another mount renamed an open empty or released file in a directory on another shard | `recovery-acceptance.md` |
 | Three replicas that all lack records give no checkpoint and no backup, and no command repairs them | `key_value_store.md` |

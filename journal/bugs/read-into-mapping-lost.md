@@ -47,7 +47,7 @@ A third attempt looked for a slow path, on paper. `invalidate_inode_pages2_range
 3. At `FSYNC` and `FLUSH`, a page that has been refilled or that `cachestat` finds absent must still have its checksum. Otherwise the call fails with `EIO`.
 
 Cached writes, holes, truncations and the mount's own stores through a mapping change a page without a writeback, so they end its monitoring. After such a store the file is not monitored for 5 s: with the monitoring,
-`test_direct_reads_beside_resizing.py` timed out in 2 of 7 runs on a loaded machine, against 0 of 5 before.
+`test_direct_reads_beside_resizing.py` timed out in 2 of 7 runs on a loaded machine, against 0 of 5 before and 0 of 14 with the pause.
 
 | Rejected on paper | Why |
 | --- | --- |
