@@ -42,3 +42,7 @@ in turn on a busy machine:
 | Size of a backup | 84.9 MB | 100.8 MB |
 
 Each line costs two reads of an absent key and one write. A record stays after its file is removed.
+
+**Left.** A line without a record and without a checksum, whose file has been archived again, is a conflict and gets no
+record. So a later import brings the file back if a user has removed it. The locations are gone by then, so such a line
+cannot be told from a corrected one, and a record would make a corrected line count as imported.

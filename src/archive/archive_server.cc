@@ -118,6 +118,7 @@ class ArchiveServer final : public Service {
   Task<Result<pb::CopyResults>> Confirm(const pb::ConfirmCopiesRequest& request) {
     Result<pb::CopyResults> response = co_await store_->ConfirmCopies(request);
     FIRN_CO_RETURN_IF_ERROR(response);
+    if (request.retires_imports()) repairer_.StartFullNodeRefresh();
     for (int index = 0; index < request.objects_size(); ++index) {
       sole_copies_.CheckObject(request.objects(index));
       if (request.retires_imports() ? repairer_.HasCapacity() : response->results(index).code() != pb::OK)

@@ -27,6 +27,11 @@ class CopyRepairer {
 
   // Asks the archive nodes in use, this one too, whether they have space to take over copies.
   Task<> RefreshFullNodes();
+  // The same in the background, unless that is running.
+  void StartFullNodeRefresh() {
+    if (refreshes_.GetTaskCount() == 0) refreshes_.Spawn(RefreshFullNodes());
+  }
+  const std::set<NodeId>& GetFullNodes() const { return full_nodes_; }
 
   // Backpressure for callers that check many objects.
   bool HasCapacity() const;
@@ -77,6 +82,7 @@ class CopyRepairer {
   uint64_t repaired_count_ = 0;
   uint64_t dropped_count_ = 0;
   Notifier repair_dropped_;
+  TaskScope refreshes_;
   TaskScope tasks_;
 };
 

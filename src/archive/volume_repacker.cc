@@ -7,6 +7,7 @@
 #include <spdlog/spdlog.h>
 
 #include "archive/archive_methods.h"
+#include "archive/evacuation.h"
 #include "archive/object_lookup.h"
 #include "archive/object_scan.h"
 #include "archive/redundancy.h"
@@ -291,6 +292,28 @@ Task<Status> VolumeRepacker::MoveVolume(VolumeId volume) {
   }
 }
 
+Task<Status> VolumeRepacker::CheckSpaceForCopies(const std::vector<pb::ArchiveObject>& objects) {
+  if (objects.empty()) co_return Status();
+  co_await repairer_.RefreshFullNodes();
+  const SharedMap map = router_.GetMapClient().GetSharedMap();
+  for (const NodeId node : map->archive_nodes()) {
+    const NodeConfig* node_config = FindNode(config_, node);
+    const bool has_spool =
+        node_config == nullptr || node_config->archive.kind != ArchiveBackendConfig::Kind::kSimulated;
+    uint64_t byte_count = 0;
+    for (const pb::ArchiveObject& object : objects) {
+      if (!FindReplacedNode(*map, object, node, repairer_.GetFullNodes(), /*retires_imports=*/true)) continue;
+      byte_count = has_spool ? std::max(byte_count, object.size()) : byte_count + object.size();
+    }
+    if (byte_count == 0) continue;
+    const Result<pb::ArchiveNodeStatus> status = co_await transfer_.GetNodeStatus(node);
+    if (!status.ok() || status->total_bytes() == 0 || byte_count <= status->available_bytes()) continue;
+    co_return Status(pb::NO_SPACE, fmt::format("its second copies need {} bytes on {}, and the node has space for {}",
+                                               byte_count, FindNode(*map, node)->name(), status->available_bytes()));
+  }
+  co_return Status();
+}
+
 // The shard names the imported location until another node has its copy, so no crash leaves an object with less.
 Task<Result<std::set<ObjectId>>> VolumeRepacker::FindUnprotectedImports(const std::vector<CatalogEntry>& copies) {
   std::set<ObjectId> ids;
@@ -319,6 +342,7 @@ Task<Result<std::set<ObjectId>>> VolumeRepacker::FindUnprotectedImports(const st
       }
     }
   }
+  FIRN_CO_RETURN_IF_ERROR(co_await CheckSpaceForCopies(faulty_objects));
   co_await transfer_.RequestRedundancy(std::move(faulty_objects));
   ids.merge(co_await transfer_.FindUnconfirmedCopies(std::move(other_copies)));
   co_return ids;

@@ -49,6 +49,8 @@ class VolumeRepacker {
   std::vector<VolumeId> PlanRound();
   void RecordResult(VolumeId volume, const Status& status);
   Task<Status> MoveVolume(VolumeId volume);
+  // Fails with NO_SPACE if a node lacks the space for those of `objects` that it is to copy.
+  Task<Status> CheckSpaceForCopies(const std::vector<pb::ArchiveObject>& objects);
   // Those of `copies`, which are imported ones, whose objects would lack their full redundancy after a move. Starts
   // what they wait for.
   Task<Result<std::set<ObjectId>>> FindUnprotectedImports(const std::vector<CatalogEntry>& copies);

@@ -8,7 +8,7 @@ import stat
 import pytest
 
 from support.manifest import format_manifest, run_import, write_volumes
-from support.marks import requires_root
+from support.marks import reproduces_open_bug, requires_root
 
 pytestmark = requires_root
 
@@ -95,3 +95,20 @@ def test_added_location_is_a_conflict(shared_cluster, directory):
     (row,) = write_volumes(shared_cluster, {f"{directory.name}/file": b"content"})
     import_rows(shared_cluster, [row[: OFFSET_COLUMN + 1]])
     assert import_rows(shared_cluster, [row]) == (1, [0, 0, 0, 1])
+
+
+@pytest.mark.cluster_options(feature_level=9)
+@reproduces_open_bug("a line without a checksum gets no record if its file was archived again below level 10")
+def test_earlier_import_without_a_checksum_gets_its_record(cluster):
+    path = cluster.mounts[0] / "file"
+    (row,) = write_volumes(cluster, {"file": b"content"})
+    row[CHECKSUM_COLUMN] = "-"
+    import_rows(cluster, [row])
+    cluster.run_firn("hsm", "archive", "--wait", path)
+    cluster.run_firn("upgrade", "finalize", cluster.mounts[0])
+    import_rows(cluster, [row])
+    path.unlink()
+
+    import_rows(cluster, [row])
+
+    assert not path.exists()

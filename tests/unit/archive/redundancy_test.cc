@@ -123,6 +123,15 @@ TEST_F(SoleImportTest, RetirementOfADamagedCopyFails) {
   EXPECT_EQ(GetNodeStatus(kFirstNode).volumes_with_repack_error(), 1);
 }
 
+TEST_F(SoleImportTest, RetirementFailsIfTheOtherNodeHasNoSpace) {
+  nodes[1]->GetDisk().GetConditions().capacity_bytes = 1000;
+  world.RunFor(20s);
+  RetireVolumeOf(1);
+  world.RunFor(30s);
+  EXPECT_EQ(GetNodeStatus(kFirstNode).volumes_with_repack_error(), 1);
+  EXPECT_EQ(object.locations(0).volume(), kVolume);
+}
+
 // Version 0.4.0 has left such objects.
 TEST_F(SoleImportTest, OnlyCopyInAnOwnVolumeGetsASecond) {
   RetireVolumeOf(1);
