@@ -24,7 +24,7 @@ after 1 s, when the router has sent the next one anyway. All of it is soft state
 
 The check is bounded, because a live mount must not starve:
 
-- The repeats of an overtaken request ignore the conflicts of their first 0.1, 1 and 4 s. So a mount that dies during a repeat, under contention for the same bytes or name, can
+- A repeat of an overtaken request that arrives within 0.1 s ignores the conflicts in that time, and later repeats have 1 and 4 s. So a mount that dies during a repeat, under contention for the same bytes or name, can
   still overtake a call that follows its death that closely. A request behind a backlog of over 0.5 s starts at 1 s, and so does the move of a directory, which replaces no data.
 - A read counts only if it arrives 100 ms after the request was sent, and a read from a cache is not seen at all. A check is therefore final
   once the attempt has expired.

@@ -9,7 +9,7 @@ import sys
 import pytest
 
 from support.errors import get_errno
-from support.marks import requires_root
+from support.marks import reproduces_open_bug, requires_root
 from support.partition import cut_off, start_isolatable
 from support.processes import has_exited
 from support.waiting import start_call, wait_until
@@ -111,3 +111,22 @@ def test_checks_after_a_write_has_timed_out_are_final(cluster, disk_faults):
         for check, early_result in zip(checks, early_results, strict=True):
             assert early_result.exception(30) or early_result.result() == check()
         get_errno(os.fsync, writer.fileno())
+
+
+@reproduces_open_bug("a check right after the death of a mount misses a call that is applied a moment later")
+def test_check_right_after_a_killed_mount_is_final(cluster, disk_faults):
+    paths = [mount / "file" for mount in cluster.mounts]
+    paths[1].write_bytes(OLD_CONTENT)
+    command = (sys.executable, "-c", WRITING_PROGRAM, paths[0])
+    with paths[1].open("r+b", buffering=0) as reader:
+        writer = cluster.spawn(*command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
+        writer.stdout.readline()
+        with disk_faults.inject("slow_sync", 400, *cluster.list_processes("meta")):
+            with pytest.raises(subprocess.TimeoutExpired):
+                writer.communicate(b"\n", timeout=0.1)
+            os.kill(cluster.get_process("mount-0").pid, signal.SIGKILL)
+            cluster.expected_down.add("mount-0")
+            writer.wait(30)
+            early_content = os.pread(reader.fileno(), 100, 0)
+        (cluster.mounts[1] / "later").mkdir()
+        assert os.pread(reader.fileno(), 100, 0) == early_content

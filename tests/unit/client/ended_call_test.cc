@@ -160,6 +160,16 @@ TEST_F(EndedCallTest, RequestOfADeadClientDoesNotFollowAWriteThatManyOthersHaveF
   EXPECT_EQ(ReadByName(), std::string(kNewContent) + tail);
 }
 
+TEST_F(EndedCallTest, DelayedRepeatOfADeadClientDoesNotFollowALaterWrite) {
+  StartDelayedCall(Call::kWrite, 200ms);
+  EXPECT_OK(Run(second_, second_->Write(second_handle_, 0, "other", kCoherent)));
+  ASSERT_TRUE(world_.RunUntil([this] { return first_.request_counts[methods::kMutate.id] == 2; }, 1s));
+  first_.process->Crash();
+  WriteNewContent();
+  world_.RunFor(5s);
+  EXPECT_EQ(ReadByName(), kNewContent);
+}
+
 TEST_F(EndedCallTest, ReadsDoNotStarveBehindTheLateEntriesOfASlowLog) {
   for (sim::Process* node : meta_nodes_) node->GetDisk().GetConditions().sync_latency = 800ms;
   for (int worker = 0; worker < 4; ++worker) {
