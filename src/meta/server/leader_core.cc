@@ -18,6 +18,8 @@ constexpr Duration kReadLeaseTimeout = 500ms;
 // Bounded, so that holding back a transaction is never an edge in a cycle of waits.
 constexpr Duration kMaxYieldDuration = 100ms;
 
+// A long session_lease_duration must not make each proposal late from its start.
+constexpr Duration kMaxLateProposalMargin = kRequestTimeout / 2;
 // A log that applies no entry for this long is stalled. Under overload it is only behind.
 constexpr Duration kLogStallDuration = 500ms;
 
@@ -161,7 +163,8 @@ Task<Result<LeaderCore::Applied>> LeaderCore::Propose(pb::Command& command, Time
 }
 
 TimePoint LeaderCore::GetLateTime(const pb::Command& command) const {
-  return GetCallerDeadline(command) - RevocationQueue::AddServerMargin(sessions_.GetSessionLeaseDuration());
+  return GetCallerDeadline(command) -
+         std::min(RevocationQueue::AddServerMargin(sessions_.GetSessionLeaseDuration()), kMaxLateProposalMargin);
 }
 
 Task<> LeaderCore::RevokeAhead(const pb::Command& command) {
