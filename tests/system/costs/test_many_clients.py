@@ -87,15 +87,15 @@ def test_unlinked_files_leave_no_leases_and_no_memory(stopped_cluster, is_full_s
         time.sleep(4)
         run_phase(loads, "reopened", command="reopen")
     run_phase(loads, "unlinked")
-    final_count = count_leases()
-    print(f"leases: {lease_counts[0]} first, at most {max(lease_counts)}, {cached_count} on files, then {final_count}")
+    final_count = count_file_leases()
+    print(f"leases: {lease_counts[0]} first, at most {max(lease_counts)}; on files {cached_count}, then {final_count}")
     print(f"bytes of memory after each round: {memory_sizes}")
 
     assert sum(load.wait_for_report()["verified_file_count"] for load in loads) == 2 * files_per_round
     assert max(lease_counts) < SHARD_COUNT * LEASE_LIMIT_PER_SHARD
     assert cached_count >= 1.9 * live_count
     # Each mount may have taken a lease on the root directory.
-    assert final_count <= lease_counts[0] + len(cluster.mounts)
+    assert final_count <= len(cluster.mounts)
     for first_size, second_size in zip(*memory_sizes, strict=True):
         assert second_size < 1.1 * first_size
     cluster.wait_until_empty()
