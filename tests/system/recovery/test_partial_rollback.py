@@ -39,10 +39,10 @@ def create_directory_on_shard(parent, shard):
         path.rmdir()
 
 
-def roll_back_second_shard(cluster, change_names):
+def roll_back_second_shard(cluster, change_names, expected_suffix=""):
     """Calls `change_names`, and gives up its effect on shard 2. Shard 1 keeps its part on meta-0.
 
-    Returns the kind and the path of each file in the report.
+    Returns the kind and the path of each file in the report. Exactly `expected_suffix` must follow each path.
     """
     cluster.stop_all()
     nodes = [cluster.get_process(name) for name in SECOND_SHARD_NODES]
@@ -57,7 +57,8 @@ def roll_back_second_shard(cluster, change_names):
     report = run_operator_command(cluster, "accept-history").stdout
     cluster.start_all()
     cluster.run_firn("fsck", cluster.mounts[0])
-    lines = (line.split() for line in report.splitlines() if not line.startswith("Shard"))
+    lines = [line.split() for line in report.splitlines() if not line.startswith("Shard")]
+    assert all(" ".join(words[2:]) == expected_suffix for words in lines), report
     return [(kind, cluster.mounts[0] / path[1:]) for kind, path, *_ in lines]
 
 
@@ -123,8 +124,10 @@ def test_directory_whose_restriction_is_rolled_back_is_closed(cluster, change):
     directory = create_directory_on_shard(second, 2)
     private_directory = create_directory_on_shard(cluster.mounts[0], 2)
     private_directory.chmod(0o700)
+    expected_suffix = ""
     if change in ("move", "chown"):
         os.chown(directory, OTHER_USER.uid, 0)
+        expected_suffix = f"(owner changed from {OTHER_USER.uid} to 0)"
     path = create_public_file_below(cluster, directory)
 
     def restrict_and_write():
@@ -138,7 +141,7 @@ def test_directory_whose_restriction_is_rolled_back_is_closed(cluster, change):
             directory.chmod(0o711 if change == "unlistable" else 0o750)
         (new_directory / path.relative_to(directory)).write_text("secret")
 
-    assert roll_back_second_shard(cluster, restrict_and_write) == [("closed", directory)]
+    assert roll_back_second_shard(cluster, restrict_and_write, expected_suffix) == [("closed", directory)]
     assert path.read_text() == "secret"
     assert OTHER_USER.call(get_errno, path.read_text) == errno.EACCES
 
