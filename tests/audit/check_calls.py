@@ -13,9 +13,9 @@ import math
 import re
 from collections.abc import Iterator
 
-from audit.check_content import READS
-from audit.check_names import CHANGES, MODE_CALLS, MODEL_ERRORS, XATTR_CALLS
-from audit.history import NO_RETURN, Call, Violation
+from audit.check_content import DATA_CHANGES, READS
+from audit.check_names import CHANGES, FILE_HANDLE_CALLS, MODE_CALLS, MODEL_ERRORS, XATTR_CALLS
+from audit.history import INDEFINITE_ERRORS, NO_RETURN, Call, Violation
 
 CALL_TIME_LIMIT = 30
 SINGLE_FAULT_TIME_LIMIT = 10
@@ -26,11 +26,11 @@ RECOVERY_TIME = 5
 # A mount that is silent for this long loses its file locks.
 SESSION_TIMEOUT = 30
 NAMESPACE_CALLS = CHANGES | MODE_CALLS | XATTR_CALLS | {"lookup", "open", "open_permanent", "chdir", "stat", "readdir"}
-DATA_CHANGES = frozenset({"fill", "write", "truncate", "append"})
 CHECKED_CALLS = (
     NAMESPACE_CALLS | DATA_CHANGES | READS | {"firn", "increment", "getcwd", "read_tree", "read_size", "fill_quota"}
 )
 DEAD_MOUNT_ERRORS = frozenset({"ENOTCONN", "ECONNABORTED", NO_RETURN})
+KILL_KINDS = frozenset({"kill", "kill_all", "power_loss"})
 TAKEOVER_MESSAGE = "has been replaced"
 # What another process's request or write can cause.
 RACE_MESSAGES = {
@@ -52,12 +52,35 @@ class CallChecker:
     def is_in_outage(self, call: Call) -> bool:
         return any(is_outage_for(call, fault) for fault in self.list_faults(call))
 
+    def list_own_kills(self, call: Call) -> list[Call]:
+        return [f for f in self.list_faults(call) if is_own_fault(call, f) and f.arguments["kind"] in KILL_KINDS]
+
+    def may_have_reached_mount(self, calls_of_group: list[Call], call: Call) -> bool:
+        """Returns whether `call`, which gave ENOTCONN, can have started before its mount was killed."""
+        errors = (other for other in calls_of_group if other.error in DEAD_MOUNT_ERRORS and other.end < call.start)
+        # An error near two kills can come from a descriptor of the earlier mount, so it proves neither.
+        observed_kills = [self.list_own_kills(e) for e in errors if (e.host, e.mount) == (call.host, call.mount)]
+        return any(
+            call.start < kill.end + self.clock_error and [kill] not in observed_kills
+            for kill in self.list_own_kills(call)
+        )
+
+    def is_deleted_during_session_expiry(self, own_faults: list[Call], call: Call, calls_of_group: list[Call]) -> bool:
+        """Returns whether a removal overlaps a long pause or partition. check_names.py checks that no name remains."""
+        return any(
+            fault.start - self.clock_error < other.end and other.start < min(fault.end, call.end) + self.clock_error
+            for fault in own_faults
+            if fault.arguments["kind"] in ("pause", "cut_off") and fault.end - fault.start > SESSION_TIMEOUT
+            for other in calls_of_group
+            if may_have_removed_file(other)
+        )
+
     def check_call(self, call: Call, calls_of_group: list[Call]) -> Iterator[Violation]:
         faults = self.list_faults(call) if call.end < math.inf else [f for f in self.faults if is_within_limit(call, f)]
         own_faults = [fault for fault in faults if is_own_fault(call, fault)]
         own_kinds = {fault.arguments["kind"] for fault in own_faults}
         is_outage = any(is_outage_for(call, fault) for fault in faults)
-        is_mount_dead = bool(own_kinds & {"kill", "kill_all", "power_loss"})
+        is_mount_dead = bool(own_kinds & KILL_KINDS)
 
         if call.end < math.inf:
             pauses = [fault for fault in own_faults if fault.arguments["kind"] == "pause"]
@@ -69,6 +92,8 @@ class CallChecker:
             is_allowed = is_outage and not (call.error == "EAGAIN" and call.operation in READS)
         elif call.operation == "increment" and call.error == "EIO":
             is_allowed = any(fault.end - fault.start > SESSION_TIMEOUT for fault in own_faults)
+        elif call.operation in FILE_HANDLE_CALLS and call.error == "ESTALE":
+            is_allowed = self.is_deleted_during_session_expiry(own_faults, call, calls_of_group)
         elif call.operation == "firn":
             is_retryable = is_outage or self.may_lack_archive(call)
             is_allowed = (
@@ -126,6 +151,11 @@ class CallChecker:
 
 def is_own_fault(call: Call, fault: Call) -> bool:
     return f"{call.host}:{call.mount}" in fault.arguments.get("mounts", ())
+
+
+def may_have_removed_file(call: Call) -> bool:
+    is_removal = call.operation in ("unlink", "rename") or "rm" in call.arguments.get("command", ())
+    return is_removal and (call.error is None or call.error in INDEFINITE_ERRORS)
 
 
 def is_outage_for(call: Call, fault: Call) -> bool:

@@ -14,6 +14,7 @@ from audit import content
 from audit.history import Call, Violation, is_before
 
 READS = frozenset({"read_whole", "read_cells", "read_records"})
+DATA_CHANGES = frozenset({"fill", "write", "truncate", "append"})
 # Every file starts empty.
 CREATION = Call("truncate", start=-math.inf, end=-math.inf, arguments={"end": 0})
 

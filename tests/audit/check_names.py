@@ -11,6 +11,7 @@ from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
 from audit import main_job
+from audit.check_content import DATA_CHANGES
 from audit.client import DIRECTORY_MODE
 from audit.history import INDEFINITE_ERRORS, Call, Violation
 
@@ -20,6 +21,8 @@ CHANGES = frozenset({"create", "open_or_create", "mkdir", "rmdir", "unlink", "li
 MODEL_ERRORS = frozenset({"ENOENT", "EEXIST", "ENOTEMPTY", "EINVAL", "ESTALE", "EACCES"})
 MODE_CALLS = frozenset({"chmod", "fstat", "search"})
 XATTR_CALLS = frozenset({"setxattr", "getxattr"})
+# Reads are left out, because check_hsm.py judges their ESTALE.
+FILE_HANDLE_CALLS = DATA_CHANGES | {"read_size"}
 
 
 class Node(NamedTuple):
@@ -50,7 +53,8 @@ class Step:
 
 
 class Model:
-    def __init__(self, calls: list[Call]) -> None:
+    def __init__(self, calls: list[Call], may_have_reached_mount: Callable[[Call], bool]) -> None:
+        self._may_have_reached_mount = may_have_reached_mount
         parents = [call.arguments["parent"] for call in calls if "parent" in call.arguments]
         # The directories that exist before the group's first call, and are never removed.
         self._roots = set(parents if calls and calls[0].group.startswith(main_job.TOP_NAME) else parents[:1])
@@ -61,7 +65,8 @@ class Model:
     def list_steps(self, call: Call) -> list[Step]:
         is_indefinite_change = call.error in INDEFINITE_ERRORS and call.operation in CHANGES
         # The kernel follows CREATE with a request for the permission check, and the mount can die between the two.
-        if call.error == "ENOTCONN" and call.operation in ("create", "open_or_create"):
+        is_create = call.operation in ("create", "open_or_create")
+        if call.error == "ENOTCONN" and is_create and self._may_have_reached_mount(call):
             self._placeholder -= 1
             inode = self._placeholder
             return [Step(call, lambda namespace: iter([*self._apply_change(call, inode, namespace), namespace]))]
@@ -92,7 +97,8 @@ class Model:
 
     def _list_stale_steps(self, call: Call) -> list[Step]:
         """ESTALE changes nothing, and says that a handle's inode is gone. check_calls.py judges renames and rmdirs."""
-        if "parent" not in call.arguments or call.operation in ("rename", "rmdir"):
+        has_handle = "parent" in call.arguments or call.operation in FILE_HANDLE_CALLS
+        if not has_handle or call.operation in ("rename", "rmdir"):
             return []
         inodes = [call.arguments[key] for key in ("parent", "inode") if key in call.arguments]
 
@@ -271,9 +277,11 @@ class Search:
         return (*blocking, not stack)
 
 
-def check_names(calls: list[Call], clock_error: float) -> list[Violation]:
+def check_names(
+    calls: list[Call], clock_error: float, may_have_reached_mount: Callable[[Call], bool]
+) -> list[Violation]:
     """Stops at the first violation, because the state after it is unknown, unless that is only a wrong error."""
-    model = Model(calls)
+    model = Model(calls, may_have_reached_mount)
     failure = Search([step for call in calls for step in model.list_steps(call)], clock_error).find_order()
     if not failure:
         return []
@@ -281,7 +289,8 @@ def check_names(calls: list[Call], clock_error: float) -> list[Violation]:
     violation = Violation("N1" if is_exhaustive else "unchecked", describe_failure(step.call, calls, namespace))
     if step.call.error not in ("EINVAL", "ENOTEMPTY"):
         return [violation]
-    return [violation, *check_names([call for call in calls if call is not step.call], clock_error)]
+    other_calls = [call for call in calls if call is not step.call]
+    return [violation, *check_names(other_calls, clock_error, may_have_reached_mount)]
 
 
 def describe_failure(failed_call: Call, calls: list[Call], namespace: Namespace) -> str:

@@ -50,9 +50,10 @@ class Report:
 
 
 def check_group(group: str, calls: list[Call], faults: list[Call], clock_error: float) -> list[Violation]:
+    call_checker = CallChecker(faults, clock_error)
     violations = [
         *check_calls(calls, faults, clock_error),
-        *check_content(calls, clock_error, CallChecker(faults, clock_error).is_in_outage),
+        *check_content(calls, clock_error, call_checker.is_in_outage),
         *check_hsm.check_states(calls),
         *check_hsm.check_stale_reads(calls, clock_error),
         *locks.check_increments(calls, clock_error),
@@ -66,7 +67,9 @@ def check_group(group: str, calls: list[Call], faults: list[Call], clock_error: 
     if group.startswith(quota_limits.GROUP_PREFIX):
         violations += quota_limits.check_filled_quota(calls)
     removal_start = next((call.start for call in calls if check_hsm.is_group_removal(call)), math.inf)
-    return violations + check_names([call for call in calls if call.start < removal_start], clock_error)
+    earlier_calls = [call for call in calls if call.start < removal_start]
+    may_have_reached_mount = functools.partial(call_checker.may_have_reached_mount, calls)
+    return violations + check_names(earlier_calls, clock_error, may_have_reached_mount)
 
 
 def select_events(group: str, calls: list[Call]) -> list[Call]:

@@ -115,7 +115,7 @@ def test_checker_accepts_a_valid_history():
 def test_only_a_create_may_have_taken_effect_after_enotconn(operation, expected):
     failed = Call(operation, 0, 1, {"parent": ROOT, "name": "a"}, error="ENOTCONN")
     removal = Call("unlink", 2, 3, {"parent": ROOT, "name": "a"})
-    assert {violation.promise for violation in check_names([failed, removal], 0)} == expected
+    assert {violation.promise for violation in check_names([failed, removal], 0, lambda _: True)} == expected
 
 
 @pytest.mark.parametrize(("operation", "expected"), [("lookup", set()), ("unlink", {"N1"})])
@@ -123,7 +123,59 @@ def test_create_takes_no_effect_after_it_has_given_enotconn(operation, expected)
     arguments = {"parent": ROOT, "name": "a"}
     calls = [Call("create", 0, 1, arguments, error="ENOTCONN"), Call("lookup", 2, 3, arguments, error="ENOENT")]
     calls.append(Call(operation, 4, 5, arguments, error="ENOENT" if operation == "lookup" else None))
-    assert {violation.promise for violation in check_names(calls, 0)} == expected
+    assert {violation.promise for violation in check_names(calls, 0, lambda _: True)} == expected
+
+
+def make_mount_fault(kind, start, end, mount="faulty"):
+    return Call("fault", start, end, {"kind": kind, "target": "mount", "scope": "mount", "mounts": [f":{mount}"]})
+
+
+@pytest.mark.parametrize(
+    ("kill_intervals", "error_time", "expected"),
+    [
+        ([(10, 14)], 13, set()),
+        ([(10, 14)], 11, {"N1"}),
+        ([(10, 11)], 13, {"N1"}),
+        ([(8, 9), (10, 14)], 11, set()),
+    ],
+    ids=["before_first_error", "after_first_error", "after_remount", "after_error_of_earlier_mount"],
+)
+def test_create_takes_no_effect_if_its_mount_was_already_dead(kill_intervals, error_time, expected):
+    arguments = {"parent": ROOT, "name": "a"}
+    calls = [
+        Call("lookup", error_time, error_time, arguments, error="ENOTCONN", mount="faulty"),
+        Call("create", 12, 13, arguments, error="ENOTCONN", mount="faulty"),
+        Call("unlink", 20, 21, arguments),
+    ]
+    faults = [make_mount_fault("kill", *interval) for interval in kill_intervals]
+    assert {violation.promise for violation in check_group("names", calls, faults, 0)} == expected
+
+
+@pytest.mark.parametrize(
+    ("fault", "removed_name", "removal_time", "expected"),
+    [
+        (make_mount_fault("pause", 10, 45), "a", 20, set()),
+        (make_mount_fault("cut_off", 10, 45), "a", 20, set()),
+        (make_mount_fault("pause", 19, 45), "a", 20, {"A3"}),
+        (make_mount_fault("slow_link", 10, 45), "a", 20, {"A3"}),
+        (make_mount_fault("pause", 10, 45, mount="other"), "a", 20, {"A3"}),
+        (make_mount_fault("pause", 10, 45), "a", 5, {"A3"}),
+        (make_mount_fault("pause", 10, 45), "a", 50, {"A3", "N1"}),
+        (make_mount_fault("pause", 10, 45), "b", 20, {"N1"}),
+    ],
+    ids=["paused", "cut_off", "short", "slow", "other_mount", "earlier_removal", "later_removal", "other_file"],
+)
+def test_write_gives_estale_only_if_its_file_was_deleted_during_a_long_fault(
+    fault, removed_name, removal_time, expected
+):
+    calls = [
+        Call("create", 0, 1, {"parent": ROOT, "name": "a"}, [10, False]),
+        Call("create", 2, 3, {"parent": ROOT, "name": "b"}, [11, False]),
+        Call("unlink", removal_time, removal_time + 1, {"parent": ROOT, "name": removed_name}),
+        Call("fill", 45, 46, {"inode": 10, "size": 100}, error="ESTALE", mount="faulty"),
+    ]
+    calls.sort(key=lambda call: call.start)
+    assert {violation.promise for violation in check_group("names", calls, [fault], 0)} == expected
 
 
 PLANTED_FAULTS = {
