@@ -618,6 +618,13 @@ The short audit at 561783a3 found an `unlink` that succeeded on a name that no s
 That is wrong for `open(O_CREAT)`: the kernel follows `CREATE` with a `GETATTR` for its permission check, and a caller that gets no CPU in between meets the aborted connection there.
 The run's history was not kept, so this was tested apart, by killing a mount under 32 creating threads. On an idle machine none of 28 creates with `ENOTCONN` had left a file. With the callers starved at the kill, 28 of 160 had.
 The checker now allows both outcomes for those two operations only, and only within the call.
+The call must also have started before the kill: a create takes no effect if the mount had been started again, or if an earlier call of its group had already reported that mount's death.
+The record has no exact time of the kill, so a create between the kill and the group's first error still has both outcomes.
+
+## `ESTALE` from a writer whose file was deleted
+
+Seed 50403 reported the documented error of a writer whose mount was paused for 35 s while another mount deleted its file. The checker now accepts `ESTALE` from a write, truncation or `fstat`
+if a removal overlaps a pause or partition of that mount of over 30 s, and if the model of names can leave the inode without a name during the call. Planted records test both rules; that run was not repeated.
 
 ## The workloads, resource limits and faults in 0.4.0
 

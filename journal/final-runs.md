@@ -46,7 +46,7 @@ No product change was found. Starvation moves leaders and makes clients slow, an
 
 The first cause explains at most 6,000 of the 20,577 leases that the second run lacked. The rest were slow clients or a failover just before the count; its logs do not say which.
 By reading, a shard sends 256 probes at each check, and a client needs 32 timely checks. So 3,000 slow clients need about 38 s to recover, of the 60 s that the test
-waits. In the third run their number fell from 1,841 to 374 in 13 s. The test can still miss its precondition on an overloaded machine. The change of the test has had no second reader.
+waits. In the third run their number fell from 1,841 to 374 in 13 s. The test can still miss its precondition on an overloaded machine. A second reading found that the final check still allowed for all initial leases, so after a failover as many leaked ones passed. It now counts the leases on files.
 
 ## The metadata node's memory in the audit
 

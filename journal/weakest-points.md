@@ -11,9 +11,8 @@ All are from reading, unless the row says otherwise.
 | Effect | Where |
 | --- | --- |
 | Observed with [3,000 mounts](main-job-3000-mounts.md): on client hosts with 50 to 62% steal time, calls took up to 30 s and gave `EAGAIN`. One read gave `ETIMEDOUT` after a burst of writes. Appends to one file timed out in two earlier runs, but not in eight later ones. | `session.cc`, `reply_preparer.cc` |
-| Observed in seed 5005062 of `firn_sim`: an archive request for a released file asked the frozen archive nodes about its copies while its shard changed leaders, and took 2.1 s. The check allows 2 s, because it assumes that this request needs no archive node | `promises.cc` |
-| Observed in seed 6041888 of `firn_sim --disks`: the check reports a diverged replica as not rebuilt, although its log shows the rebuild after 3 s. The check probably also compares a host that no longer has the shard | `fault_injector.cc` |
-| The audit refuses the documented `ESTALE` of a file that was deleted while its writer's mount was paused for over 30 s (observed once) | `check_calls.py` |
+| **The check is wrong** in seed 5005062 of `firn_sim` at 0564b1c. An archive request for an archived file waits up to 900 ms for an archive node to confirm a copy, and all were paused. Three leader transfers (at 3.20, 3.52 and 3.88 s) each restarted that wait, so request 46 gave `UNAVAILABLE` after 2.14 s; request 36, without a transfer, took 0.90 s. No promise bounds it at 2 s. `IsErrorAllowed` knows that the request needs the archive, but `GetEffectiveProfile` does not. Not yet corrected | `promises.cc` |
+| **The check is wrong** in seed 6041888 of `firn_sim --disks` at 0564b1c. Node 5 replaced node 2 in shard 1, and node 2 deleted its replica at 1.76 s. Node 1 got the stray record at 12.32 s, was found to differ at 14.37 s, and installed the new leader's checkpoint at 15.21 s; no difference followed in 57 s. `DivergeReplica` compares the hosts of the initial map, so node 2's absent store differs for ever. It should compare the current voters. Not yet corrected | `fault_injector.cc` |
 | `firn find --unused-for` follows the atime and the mtime, so it lists a file that was only read through a mapping for the whole period, and a fresh copy by `cp -p` | `docs/users/using-firn.md` |
 | The change log orders two shards' records by their clocks, and has no record of a cross-shard change that was planned before `register` enabled it. It has not run on a full metadata disk | `change-log.md` |
 | A takeover restarts a waiting read's `restore_timeout`, and an `hsm cancel` during the pause can miss that read. Observed: a pause of 2.1 s with a million directories, on a loaded machine | `takeover.md` |
