@@ -1,5 +1,6 @@
 """Closes of a mount whose upload saturates a link of 1 Mbit/s."""
 
+import errno
 import os
 import subprocess
 import time
@@ -10,11 +11,13 @@ from availability.test_high_latency_links import close_files_beside_upload
 from support import partition
 from support.errors import get_errno
 from support.files import MIB
-from support.marks import expect_failure, requires_root
+from support.marks import OpenBugError, check_symptom, expect_failure, requires_root
 
 pytestmark = [requires_root, pytest.mark.cluster_options(shards=1, meta_threads=1)]
 
-IDLE_LINK_BUG = expect_failure("a stat misses a buffer when an upload first fills the link", strict=False)
+IDLE_LINK_BUG = expect_failure(
+    "a stat misses a buffer when an upload first fills the link", strict=False, raises=OpenBugError
+)
 
 
 @pytest.fixture
@@ -43,7 +46,7 @@ def test_close_succeeds_beside_a_stat_on_a_low_bandwidth_link(connected_cluster,
     with partition.slow_down_link(cluster, cluster.get_process("mount-0"), delay=delay, bits_per_second=1e6):
         time.sleep(2)  # The send limiter resets its window.
         error_numbers = close_files_beside_upload(cluster, os.urandom(500_000))
-    assert error_numbers == {0}
+    check_symptom(error_numbers, expected={0}, symptom={0, errno.ETIMEDOUT})
 
 
 @expect_failure("a paused writer on a congested link delays a stat by up to 8 s", strict=False, raises=AssertionError)

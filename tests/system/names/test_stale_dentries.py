@@ -16,7 +16,7 @@ import pytest
 
 from support.errors import get_errno
 from support.evaluator import start_evaluator
-from support.marks import KERNEL_VERSION, expect_failure, requires_root
+from support.marks import KERNEL_VERSION, OpenBugError, check_symptom, expect_failure, requires_root
 from support.metrics import find_free_address, scrape_metrics
 from support.rename import rename_noreplace
 from support.waiting import map_in_parallel, start_blocking_call, start_call, wait_until
@@ -154,7 +154,7 @@ def is_in_kernel(mount_descriptor, handle):
 
 
 @requires_root
-@expect_failure("a file handle opens only an inode that the kernel has cached", strict=True)
+@expect_failure("a file handle opens only an inode that the kernel has cached", raises=OpenBugError)
 def test_file_handle_is_valid_after_a_remount(cluster):
     root = cluster.mounts[0]
     (root / "file").touch()
@@ -164,7 +164,7 @@ def test_file_handle_is_valid_after_a_remount(cluster):
 
     descriptor = os.open(root, os.O_RDONLY)
     try:
-        assert is_in_kernel(descriptor, handle)
+        check_symptom(is_in_kernel(descriptor, handle), expected=True, symptom=False)
     finally:
         os.close(descriptor)
 

@@ -100,7 +100,11 @@ def test_access_follows_root_squash(untracing_mounts):
     assert not os.access(untracing_mounts[0] / "secret", os.R_OK)
 
 
-@expect_failure("an untraceable path usually waits for a directory's change that a paused mount delays", strict=False)
+@expect_failure(
+    "an untraceable path usually waits for a directory's change that a paused mount delays",
+    strict=False,
+    raises=AssertionError,
+)
 @pytest.mark.cluster_options(
     lease_duration=f"{slow_clients.LEASE_SECONDS}s",
     session_lease_duration=f"{slow_clients.SESSION_LEASE_SECONDS}s",

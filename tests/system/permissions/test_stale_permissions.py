@@ -10,12 +10,14 @@ import pytest
 from support import partition
 from support.errors import get_errno
 from support.files import MIB
-from support.marks import expect_failure, requires_root
+from support.marks import OpenBugError, check_symptom, expect_failure, requires_root
 from support.users import GROUP_MEMBER
 
 pytestmark = [requires_root, pytest.mark.cluster_options(shards=1, meta_nodes=1, data_nodes=1, mounts=2, movers=1)]
 
-UNTRACEABLE_ACCESS = expect_failure("an untraceable access(2) uses the former group during a long write")
+UNTRACEABLE_ACCESS = expect_failure(
+    "an untraceable access(2) uses the former group during a long write", raises=OpenBugError
+)
 
 
 def create_group_file(cluster):
@@ -64,4 +66,5 @@ def test_former_group_member_has_no_access_during_a_long_write(
         has_access = calls_access and GROUP_MEMBER.call(os.access, paths[0], os.R_OK)
         error = GROUP_MEMBER.call(get_errno, os.open, paths[0], os.O_RDONLY)
         assert writer.wait(timeout=60) == 0
-    assert (has_access, error) == (False, errno.EACCES)
+    assert error == errno.EACCES
+    check_symptom(has_access, expected=False, symptom=True)

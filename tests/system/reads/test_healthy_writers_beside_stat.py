@@ -1,5 +1,6 @@
 """Another mount's stat must not make the close of a running writer fail."""
 
+import errno
 import os
 import subprocess
 import threading
@@ -10,7 +11,7 @@ import pytest
 from support import partition
 from support.errors import get_errno
 from support.files import MIB
-from support.marks import expect_failure, requires_root
+from support.marks import OpenBugError, check_symptom, expect_failure, requires_root
 from support.waiting import start_call, wait_until
 
 pytestmark = [requires_root, pytest.mark.cluster_options(shards=1, meta_threads=1)]
@@ -90,7 +91,7 @@ def test_close_succeeds_beside_frequent_stats(isolatable_cluster):
         assert {close.result() for close in closes} == {0}
 
 
-@expect_failure("a writer whose polls a lossy leader delays by 1 s counts as paused", strict=False)
+@expect_failure("a writer whose polls a lossy leader delays by 1 s counts as paused", strict=False, raises=OpenBugError)
 def test_close_succeeds_while_the_leader_loses_packets(isolatable_cluster):
     """Only the reader's packets reach the leader without loss, so that its calls are in time to miss the buffers."""
     cluster = isolatable_cluster
@@ -106,4 +107,4 @@ def test_close_succeeds_while_the_leader_loses_packets(isolatable_cluster):
             time.sleep(0.1)
         stop.set()
         error_numbers = {call.result() for call in writers + stats}
-    assert error_numbers == {0}
+    check_symptom(error_numbers, expected={0}, symptom={0, errno.ETIMEDOUT})

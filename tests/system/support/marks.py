@@ -14,8 +14,22 @@ requires_shared_mappings = pytest.mark.shared_mappings
 parametrize_tracing = pytest.mark.parametrize("is_untraceable", [False, True], ids=["traceable", "untraceable"])
 
 
+class OpenBugError(AssertionError):
+    """The symptom of an open bug, as opposed to any other failed assertion of its test or fixtures."""
+
+
+def check_symptom(actual, *, expected, symptom):
+    """Raises OpenBugError if `actual` equals `symptom`. Otherwise asserts that it equals `expected`."""
+    if actual == symptom:
+        raise OpenBugError(f"got {actual}, expected {expected}")
+    assert actual == expected, f"got {actual}, expected {expected} or the known symptom {symptom}"
+
+
 def expect_failure(bug, *, strict=True, raises=None):
-    """Marks a test that shows an open bug. `bug` names its trigger and effect; `strict` says that it always shows."""
+    """Marks a test that shows an open bug. `bug` names its trigger and effect; `strict` says that it always shows.
+
+    Set `raises` to the type of the exception that shows the bug, so that any other fails the test.
+    """
     return pytest.mark.xfail(reason=bug, strict=strict, raises=raises)
 
 
