@@ -10,4 +10,4 @@
 
 **Cost.** Such a writeback commits its ranges one by one.
 
-**Test.** `firn_mount_sim --mappings`.
+**Test.** `test_merges_beside_direct_writes.py`. 150 seeds of `firn_mount_sim --mappings` do not find it.

@@ -163,8 +163,10 @@ Task<int> KernelModel::Write(KernelThread& thread, const File& file, uint64_t of
   const SystemCallScope scope(thread, call_flags == 0 ? SYS_pwrite64 : SYS_pwritev2,
                               {inode.node_id, 0, data.size(), offset, 0, static_cast<uint64_t>(call_flags)});
   const SimLock::Guard guard = co_await thread.AcquireLock(inode.lock);
-  if (call_flags == RWF_APPEND || ((file.flags & O_APPEND) != 0 && call_flags != kNoAppendFlag))
+  if (call_flags == RWF_APPEND || ((file.flags & O_APPEND) != 0 && call_flags != kNoAppendFlag)) {
     offset = inode.attributes.size;
+    co_await thread.Preempt();
+  }
   const uint64_t end = offset + data.size();
   const bool is_direct = file.is_direct || (file.flags & O_DIRECT) != 0;
   const int error_number = co_await (is_direct ? WriteDirectly(thread, file, offset, std::move(data))
