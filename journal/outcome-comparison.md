@@ -62,4 +62,7 @@ No thread polled. The 32 cores had a load average of 23 to 122, so latencies say
 | 2,000 | 545, 494, 519 | 616, 673, 550 | +19% |
 | 10,000 | 265, 249, 234 | 353, 261, 279 | +12% |
 
+In `firn_sim --contended`, the most directory moves on the slowest cluster, a call takes over the checker's 2 s in 10 of the 500 seeds from 8004500 on. With 0.4.0 it does in 3.
+The slower commit is the likely cause; the other changes between the two builds were not ruled out.
+
 A `stat` sends no further message. By the trace in `short-commit.md`, the two hops add 120 to 200 us to a change; that was not measured.

@@ -12,4 +12,7 @@ Two steps also dereferenced an inode that a diverged store can lack. They now ab
 
 **Cost.** A round trip without a write in each change, from feature level 10 on. Two replicas whose outcomes differ stop the shard while the third is down.
 
+**What remains.** A leader that loses a record after its first pass answers reads of it wrongly until an entry or a check meets it. Confirming every read would give each `stat` the cost of a commit.
+`test_read_finds_a_record_that_only_a_verified_leader_has_lost` shows it.
+
 **Tests.** `tests/unit/raft/divergence_test.cc` and `tests/unit/mover/diverged_leader_test.cc`.

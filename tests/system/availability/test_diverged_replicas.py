@@ -79,19 +79,21 @@ def create_attribute_that_the_leader_lacks(cluster):
     path = cluster.mounts[0] / "file"
     path.touch()
     os.setxattr(path, "user.origin", b"run 17")
-
-    def count_applied_indexes():
-        return len({replica["applied_index"] for replica in cluster.get_status()["shards"][0]["replicas"]})
-
-    wait_until(lambda: count_applied_indexes() == 1, "the attribute in every replica's store")
+    fid = path.stat().st_ino
+    # Filling the log flushes the store. After a checkpoint, the replica would replay its checks and find the loss.
+    filler_path = cluster.mounts[0] / "filler"
+    filler_path.touch()
     node = cluster.get_process("meta-0")
+
+    def fill_log():
+        os.setxattr(filler_path, "user.value", os.urandom(60 * KIB))
+        return list(Path(node.data_dir).glob("shard-1/*.sst"))
+
+    wait_until(fill_log, "a flush of the store", timeout=60, interval=0)
+    for _ in range(50):
+        fill_log()
     cluster.kill(node)
-    cluster.wipe(node)
-    cluster.start(node)
-    wait_until_leading(cluster, "meta-0")
-    node = cluster.get_process("meta-0")
-    cluster.kill(node)
-    delete_table(cluster, node, b"X")
+    delete_table(cluster, node, b"X" + fid.to_bytes(8, "big"))
     cluster.start(node)
     wait_until_leading(cluster, "meta-0")
     return path
