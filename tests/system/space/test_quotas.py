@@ -301,6 +301,8 @@ def test_usage_equals_a_walk_after_faults_during_the_assignment_of_projects(clus
         start_call(change_random_files, sorted(cluster.mounts[seed % 2].iterdir()), seed, stop) for seed in range(6)
     ]
     try:
+        # Few random chowns find a file, so the number of accounts would otherwise depend on the machine's speed.
+        wait_until(lambda: len(read_usage(cluster)) > 15, "files of many owners", timeout=120)
         for project in projects:
             time.sleep(1)
             leader = cluster.find_leader()
