@@ -10,6 +10,11 @@ All are from reading, unless the row says otherwise.
 
 | Effect | Where |
 | --- | --- |
+| Expiry can delete a file that is renamed, or whose directory is, in the milliseconds before its log entry. It finds a bind mount inside Firn only by its path, which another host's rename can outdate | `expiry-evidence.md` |
+| Observed in seed 8008832 of `firn_mount_sim --takeovers` at ef1fbf86, and not analysed: a `RENAME_NOREPLACE` gave `ESTALE` without a fault | |
+| Observed in 10 of 500 seeds of `firn_sim --contended` from 8004500 at ef1fbf86, and in 3 at 0564b1c: a call without a fault takes over the check's 2 s | `outcome-comparison.md` |
+| Observed in rolling upgrades: three writes gave `ETIMEDOUT` while a sole data node was restarted, and one call took 10.8 s after a kill | |
+| For about 30 s after a cold start beside dead mounts nothing is released, so writers can get `ENOSPC` | |
 | Observed with [3,000 mounts](main-job-3000-mounts.md): on client hosts with 50 to 62% steal time, calls took up to 30 s and gave `EAGAIN`. One read gave `ETIMEDOUT` after a burst of writes. Appends to one file timed out in two earlier runs, but not in eight later ones. | `session.cc`, `reply_preparer.cc` |
 | **The check is wrong** in seed 5005062 of `firn_sim` at 0564b1c. An archive request for an archived file waits up to 900 ms for an archive node to confirm a copy, and all were paused. Three leader transfers (at 3.20, 3.52 and 3.88 s) each restarted that wait, so request 46 gave `UNAVAILABLE` after 2.14 s; request 36, without a transfer, took 0.90 s. No promise bounds it at 2 s. `IsErrorAllowed` knows that the request needs the archive, but `GetEffectiveProfile` does not. Not yet corrected | `promises.cc` |
 | **The check is wrong** in seed 6041888 of `firn_sim --disks` at 0564b1c. Node 5 replaced node 2 in shard 1, and node 2 deleted its replica at 1.76 s. Node 1 got the stray record at 12.32 s, was found to differ at 14.37 s, and installed the new leader's checkpoint at 15.21 s; no difference followed in 57 s. `DivergeReplica` compares the hosts of the initial map, so node 2's absent store differs for ever. It should compare the current voters. Not yet corrected | `fault_injector.cc` |
