@@ -32,3 +32,7 @@ Two cheaper forms were rejected on paper. Uncached attributes of the private dir
 The first version of this fix added a `GETATTR` and a second ACL read to most walks, because a lookup that `LookupGuard` had checked lost its timeouts. It now takes them from the leases again. That check also read `/proc` at each walk after a pause. It now first probes the parent's lock, which a rename would hold.
 
 **Tests.** `test_kernel_permissions.py`.
+
+**A regression.** That probe first ran in every directory. A lookup that holds the lock itself waits 100 ms for it, so 64 threads that change three names made about 700 calls in 12 s instead of 3,500, and
+`test_calls_do_not_queue_behind_the_timeouts_of_cached_directories` failed. Only private directories now get a probe, and none for 1 s after one that was blocked. In a directory of mode 0750 that load stays
+slow, with or without probes: about 1,300 calls against 8,500 with 0.4.0, the slowest after 5 to 9 s, and `EAGAIN` in one of nine runs. All were measured on a loaded machine.

@@ -64,7 +64,7 @@ Task<LookupGuard::Reply> LookupGuard::ChooseReply(CallRecord& call, EntryKey key
   const Fid fid = attributes->fid();
   // Each path through a private directory revalidates a directory's name. A rename would hold the parent's lock.
   if (action == RenameLoopGuard::Action::kNone && !call.IsRetryOfRemoval(key) && nodes_.IsHashed(fid) &&
-      nodes_.FindKey(fid) == key && !co_await kernel_cache_.MayBeLocked(key.first)) {
+      nodes_.FindKey(fid) == key && co_await IsUnlockedPrivateDirectory(key.first)) {
     if (MayHaveLostSource(call, key, fid)) call.ExcludeSource(call.GetLookupBefore(key).fid);
     co_return Reply::kResult;
   }
@@ -100,6 +100,18 @@ Task<LookupGuard::Reply> LookupGuard::ChooseReply(CallRecord& call, EntryKey key
   const bool needs_placeholder =
       system_call.IsUnknown() ? CanRefuseOpen(*attributes) && !call.MayBeInInodeRetry() : system_call.IsRemoval();
   co_return needs_placeholder ? Reply::kPlaceholder : Reply::kResult;
+}
+
+// A lookup that holds the lock itself keeps it for the whole timeout of the probe, so busy directories get few probes.
+Task<bool> LookupGuard::IsUnlockedPrivateDirectory(Node directory) {
+  constexpr mode_t kSearchBits = S_IXUSR | S_IXGRP | S_IXOTH;
+  const NodeTable::LastStatus* last = nodes_.FindStatus(directory);
+  const bool is_public =
+      last != nullptr && (last->status.st_mode & kSearchBits) == kSearchBits && last->access_acl.empty();
+  if (is_public || locked_directories_.Find(directory) != nullptr) co_return false;
+  if (!co_await kernel_cache_.MayBeLocked(directory)) co_return true;
+  locked_directories_.Update(directory) = true;
+  co_return false;
 }
 
 bool LookupGuard::MayHaveLostSource(const CallRecord& call, const EntryKey& key, Fid fid) {

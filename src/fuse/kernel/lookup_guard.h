@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/expiring_map.h"
 #include "fuse/kernel/rename_loop_guard.h"
 #include "fuse/kernel/renamed_names.h"
 
@@ -36,6 +37,11 @@ class LookupGuard {
   void Transfer(auto& archive) { archive(loops_); }
 
  private:
+  static constexpr size_t kMaxLockedDirectoryCount = 1024;
+  static constexpr Duration kProbeRetryDelay = 1s;
+
+  // False if that is unknown.
+  Task<bool> IsUnlockedPrivateDirectory(Node directory);
   // Whether the thread's previous lookup can be that of a rename's source, and that name has changed since.
   bool MayHaveLostSource(const CallRecord& call, const EntryKey& key, Fid fid);
   // Another name of `fid` that has changed since the kernel cached it. A rename can have taken it without a lookup.
@@ -63,6 +69,7 @@ class LookupGuard {
   KernelCache& kernel_cache_;
   RenameLoopGuard loops_;
   Submounts submounts_;
+  ExpiringMap<Node, bool> locked_directories_{kMaxLockedDirectoryCount, kProbeRetryDelay};
 };
 
 }  // namespace firn
